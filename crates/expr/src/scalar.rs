@@ -72,6 +72,18 @@ pub enum ContextValue {
         /// Whether an unknown `name` gives NULL instead of an error.
         missing_ok: bool,
     },
+    /// The text of every setting by its name in lower case, as a `Jsonb` object.
+    AllSettings,
+}
+
+impl ScalarExpr {
+    /// Returns `current_setting(name)`. Unlike a bare context value, it fails only where it is evaluated.
+    pub fn new_lazy_setting(name: &str) -> Self {
+        let error =
+            SqlError::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""));
+        let value = ContextValue::Setting { name: name.to_ascii_lowercase(), missing_ok: true };
+        Self::Coalesce(vec![Self::Context(value), Self::Error(error)])
+    }
 }
 
 /// The source of [`ContextValue`]s. Closures implement it.

@@ -123,3 +123,30 @@ async fn values_of_any_size_count_toward_the_row_limit() {
     assert_eq!(copy_changes(&client, "t (id, c)", &change).await.unwrap_err(), "54000");
     assert_eq!(common::query_error(&client, "UPDATE t SET c = b").await.0, "54000");
 }
+
+#[tokio::test]
+async fn a_default_that_fails_is_an_error_only_for_a_new_row() {
+    for (default, state) in [("current_setting('depot.dock')::int", "42704"), ("0 CHECK (90 / b > 0)", "22012")] {
+        let (_cluster, client) = start_with_table(&format!("a int, b int DEFAULT {default}")).await;
+        copy_changes(&client, "t (id, a)", "U,1,5 D,2 U,1,6 D,9").await.unwrap();
+        for changes in ["U,4,4", "D,3 U,3,4"] {
+            assert_eq!(copy_changes(&client, "t (id, a)", changes).await, Err(state.into()));
+        }
+        assert_eq!(query_rows(&client, "TABLE t ORDER BY id").await, ["1|6|10", "3|3|30"]);
+    }
+}
+
+#[tokio::test]
+async fn the_null_options_of_a_key_column_apply_to_a_delete_that_lists_only_the_key() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE sites (note text, code text PRIMARY KEY)").await;
+    for (option, changes) in [("FORCE_NOT_NULL (code)", "D,"), ("FORCE_NULL (note)", r#"D,"""#)] {
+        query_rows(&client, "INSERT INTO sites VALUES ('unnamed', '')").await;
+        let sql = format!("COPY sites FROM STDIN WITH (CHANGES, FORMAT csv, {option})");
+        let mut sink = pin!(client.copy_in(&sql).await.unwrap());
+        sink.send(bytes::Bytes::from(changes)).await.unwrap();
+        sink.finish().await.unwrap();
+        assert_eq!(query_rows(&client, "SELECT count(*) FROM sites").await, ["0"]);
+    }
+}

@@ -146,6 +146,8 @@ impl<'a> Decoder<'a> {
         let options = self.input.options;
         let mut fields = Vec::new();
         let leading_count = self.count_leading_fields();
+        let key_flags = self.input.key_flags.as_deref().unwrap_or_default();
+        let key_indexes = Vec::from_iter((0..key_flags.len()).filter(|&index| key_flags[index]));
         while reader.get_position() < end {
             self.line_number = reader.get_line_number();
             // A blank line cannot be a record of several fields.
@@ -167,10 +169,11 @@ impl<'a> Decoder<'a> {
                 self.check_header(&fields).map_err(|error| self.add_delimiter_hint(error, &fields))?;
                 continue;
             }
-            let values = fields
-                .iter()
-                .enumerate()
-                .map(|(index, field)| convert_field(field, index.wrapping_sub(leading_count), options));
+            let has_only_key = fields.len() == leading_count + key_indexes.len();
+            let values = fields.iter().enumerate().map(|(index, field)| {
+                let index = index.wrapping_sub(leading_count);
+                convert_field(field, *key_indexes.get(index).filter(|_| has_only_key).unwrap_or(&index), options)
+            });
             self.push_record(values).map_err(|error| self.add_layout_hint(error, &fields))?;
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use tidemark_expr::clock::uses_mz_now;
 use tidemark_expr::{Context, ContextValue, ScalarExpr};
-use tidemark_repr::{Arena, Datum, Row, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{Arena, Datum, Row, ScalarType, SqlError, SqlResult, SqlState, TimeZone, Timestamp, parse_text};
 use tidemark_runtime::DeploymentIdentity;
 
 use super::Session;
@@ -51,6 +51,12 @@ impl<'a> SessionContext<'a> {
             _ => self.settings.get_text(name)?.into(),
         })
     }
+
+    fn pack_all_settings(&self) -> SqlResult<Row> {
+        let entries = self.settings.list_names().map(|name| Ok((name.to_ascii_lowercase(), self.get_setting(name)?)));
+        let object: serde_json::Value = entries.collect::<SqlResult<_>>()?;
+        Ok(Row::pack([parse_text(&object.to_string(), ScalarType::Jsonb, TimeZone::UTC, &Arena::new())?]))
+    }
 }
 
 impl Context for SessionContext<'_> {
@@ -69,6 +75,7 @@ impl Context for SessionContext<'_> {
                 Err(_) if *missing_ok => Datum::Null,
                 Err(error) => return Err(error),
             },
+            ContextValue::AllSettings => return self.pack_all_settings(),
         }]))
     }
 }

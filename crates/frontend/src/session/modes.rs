@@ -9,7 +9,9 @@ use tidemark_timeline::Isolation;
 
 use super::Session;
 use super::transaction::Block;
-use crate::settings::{ISOLATION_SETTING, STRICT_SERIALIZABLE, format_boolean, format_isolation, parse_boolean};
+use crate::settings::{
+    ISOLATION_SETTING, STRICT_SERIALIZABLE, Settings, format_boolean, format_isolation, parse_boolean,
+};
 
 impl Session {
     /// Executes `SET`, or `RESET` without a `value`.
@@ -26,7 +28,9 @@ impl Session {
             }
             // `RESET` is never confined to the block, so that it cannot leave a stale mode behind.
             (ISOLATION_SETTING, _) => return self.set_isolation(value, is_local || (is_in_block && value.is_some())),
-            ("datestyle", Some(text)) if !is_in_block && !is_local => return self.settings.set_pooled_date_style(text),
+            ("datestyle", Some(text)) if !is_in_block && !is_local => {
+                return self.change_isolation(|settings| settings.set_pooled_date_style(text));
+            }
             _ => self.settings.set_value(name, value, is_local)?,
         }
         if let Some(snapshot) = &self.transaction.snapshot
@@ -71,8 +75,13 @@ impl Session {
     }
 
     fn set_isolation(&mut self, value: Option<&str>, is_local: bool) -> SqlResult<()> {
+        self.change_isolation(|settings| settings.set_value(ISOLATION_SETTING, value, is_local))
+    }
+
+    /// Applies `change`, and fails if it is too late in the transaction for the resulting isolation.
+    fn change_isolation(&mut self, change: impl FnOnce(&mut Settings) -> SqlResult<()>) -> SqlResult<()> {
         let previous = self.settings.isolation;
-        self.settings.set_value(ISOLATION_SETTING, value, is_local)?;
+        change(&mut self.settings)?;
         let isolation = self.settings.isolation;
         if isolation == previous {
             return Ok(());

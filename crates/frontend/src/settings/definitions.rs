@@ -192,6 +192,18 @@ fn apply_min_timestamp(values: &mut Values, text: &str) -> Option<String> {
 }
 
 fn apply_time_zone(values: &mut Values, text: &str) -> Option<String> {
+    let offset_name;
+    let text = match text.strip_prefix("INTERVAL '").and_then(|rest| rest.strip_suffix('\'')) {
+        Some(interval) => {
+            let offset = Interval::parse(interval).ok().filter(|offset| offset.months == 0 && offset.days == 0)?;
+            offset_name = match i32::try_from(offset.microseconds / 1_000_000).ok()? {
+                0 => "0".to_owned(),
+                offset_s => TimeZone::from_offset(offset_s.max(-i32::MAX)).to_string(),
+            };
+            &offset_name
+        }
+        None => text,
+    };
     let time_zone = TimeZone::parse(text).ok()?;
     values.update_bind_context(|context| context.time_zone = time_zone);
     Some(time_zone.format_setting(text))

@@ -80,6 +80,12 @@ impl Values {
         text.ok_or_else(|| build_unknown_error(name))
     }
 
+    /// Lists the built-in settings and those of the application.
+    pub fn list_names(&self) -> impl Iterator<Item = &str> {
+        let application_names = self.texts.keys().map(String::as_str).filter(|name| name.contains('.'));
+        DEFINITIONS.iter().map(|definition| definition.name).chain(application_names)
+    }
+
     /// Sets `name` to `text`. A name with a dot belongs to the application and takes any text.
     pub fn set_text(&mut self, name: &str, text: &str) -> SqlResult<()> {
         let stored_bytes: usize = self.texts.iter().map(|(name, text)| name.len() + text.len()).sum();

@@ -12,6 +12,7 @@
 use tidemark_catalog::{Check, Item, Table};
 use tidemark_expr::ScalarExpr;
 use tidemark_protocol::write::{DELETE, PartitionWrites};
+use tidemark_repr::hash::HashSet;
 use tidemark_repr::{Arena, Datum, Key, Row, RowBatch, RowPacker, RowRef, SqlResult, SqlState};
 use tidemark_sql::plan::CopyFromPlan;
 
@@ -38,9 +39,8 @@ impl Transaction {
             && !table.checks.iter().any(|check| needs_old_row(check, &kept_columns))
         {
             let result = build_blind_writes(plan, rows, &kept_columns, context);
-            let violations = [SqlState::NOT_NULL_VIOLATION, SqlState::CHECK_VIOLATION];
-            // A default that violates a constraint is an error only for a new row.
-            if kept_columns.is_empty() || !result.as_ref().is_err_and(|error| violations.contains(&error.state)) {
+            // A default that fails or violates a constraint is an error only for a new row.
+            if kept_columns.is_empty() || !result.as_ref().is_err_and(|error| error.state != SqlState::OUT_OF_MEMORY) {
                 return result;
             }
         }
@@ -57,8 +57,19 @@ impl Transaction {
     ) -> SqlResult<Vec<PartitionWrites>> {
         let mut writer = TableWriter::new(&plan.table, context)?;
         let mut completer = RowCompleter::new(writer.table, &plan.columns, context);
+        completer.skips_defaults = vec![true; rows.len()];
         let completed = completer.complete_rows(rows)?;
         let mut current_rows = self.look_up_keys(&plan.table, &list_upserts([&completed]), context, source).await?.rows;
+        // Only a new row needs the defaults, which can fail.
+        let mut existing_keys: HashSet<Key> = current_rows.keys().cloned().collect();
+        for ((row, kind), skips_defaults) in completed.iter().zip(&mut completer.skips_defaults) {
+            let key = Key::from_columns(row, &writer.table.key_columns);
+            if kind == DELETE {
+                existing_keys.remove(&key);
+            } else {
+                *skips_defaults = !existing_keys.insert(key);
+            }
+        }
         let mut packer = RowPacker::new();
         let write = |row: &RowRef, datums: &[Datum<'_>], kind| {
             let key = Key::from_columns(row, &writer.table.key_columns);

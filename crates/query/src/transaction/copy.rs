@@ -49,6 +49,8 @@ pub(super) struct RowCompleter<'a> {
     is_complete: bool,
     /// The columns that are not listed and have a default.
     defaults: Vec<(usize, Cow<'a, ScalarExpr>)>,
+    /// Whether each row gets NULL instead of the defaults. Rows beyond its end get the defaults.
+    pub(super) skips_defaults: Vec<bool>,
     buffer: DatumBuffer,
     packer: RowPacker,
     /// Covers what the defaults add to the rows.
@@ -65,6 +67,7 @@ impl<'a> RowCompleter<'a> {
             columns,
             is_complete: columns.iter().copied().eq(0..table.columns.len()),
             defaults: defaults.collect(),
+            skips_defaults: Vec::new(),
             buffer: DatumBuffer::default(),
             packer: RowPacker::new(),
             memory: MemoryReservation::default(),
@@ -90,9 +93,9 @@ impl<'a> RowCompleter<'a> {
         mut process: impl FnMut(&RowRef, &[Datum<'_>], Diff) -> SqlResult<()>,
     ) -> SqlResult<()> {
         let mut added_bytes = 0;
-        for (row, diff) in rows {
+        for (index, (row, diff)) in rows.iter().enumerate() {
             charge_rows(WRITE_COST_FACTOR);
-            self.complete_row(row, |completed, datums| {
+            self.complete_row(row, self.skips_defaults.get(index) == Some(&true), |completed, datums| {
                 let byte_count = completed.as_bytes().len().saturating_sub(row.as_bytes().len());
                 charge_work(estimate_row_work(0, byte_count));
                 added_bytes += byte_count;
@@ -107,6 +110,7 @@ impl<'a> RowCompleter<'a> {
     fn complete_row(
         &mut self,
         row: &RowRef,
+        skips_defaults: bool,
         process: impl FnOnce(&RowRef, &[Datum<'_>]) -> SqlResult<()>,
     ) -> SqlResult<()> {
         let arena = Arena::new();
@@ -117,7 +121,7 @@ impl<'a> RowCompleter<'a> {
         } else {
             datums.resize(self.table.columns.len(), Datum::Null);
             self.columns.iter().zip(row).for_each(|(column, datum)| datums[*column] = datum);
-            for (column, default) in &self.defaults {
+            for (column, default) in self.defaults.iter().filter(|_| !skips_defaults) {
                 datums[*column] = default.evaluate(&[], &arena)?;
             }
             if let Some(column) = self.table.hidden_key {

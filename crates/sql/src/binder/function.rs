@@ -161,22 +161,25 @@ impl Binder<'_> {
 
     /// Returns the value that the setting `name` has at the start of the statement.
     fn bind_initial_setting(&mut self, name: ScalarExpr, missing_ok: ScalarExpr) -> SqlResult<Typed> {
-        let build_error = |message: String| ScalarExpr::Error(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
         if let (Some(Datum::Text(name)), Some(Datum::Bool(missing_ok))) = (name.as_literal(), missing_ok.as_literal()) {
-            let read =
-                |missing_ok| ScalarExpr::Context(ContextValue::Setting { name: name.to_ascii_lowercase(), missing_ok });
             // A context value raises its error even if it is not needed: under a guard, or after a `set_config` of it.
             let is_guarded = self.frames.iter().any(|frame| frame.is_guarded);
-            let defers_error = !missing_ok && (is_guarded || !self.assigned_settings.is_empty());
-            let error = build_error(format!("unrecognized configuration parameter \"{name}\""));
-            let value = if defers_error { ScalarExpr::Coalesce(vec![read(true), error]) } else { read(missing_ok) };
+            let value = if !missing_ok && (is_guarded || !self.assigned_settings.is_empty()) {
+                ScalarExpr::new_lazy_setting(name)
+            } else {
+                ScalarExpr::Context(ContextValue::Setting { name: name.to_ascii_lowercase(), missing_ok })
+            };
             return Ok(Typed::new(value, ScalarType::Text));
         }
-        let error = build_error("unrecognized configuration parameter".to_owned());
-        let arguments =
-            vec![Typed::new(name, ScalarType::Text), Typed::new_bool(missing_ok), Typed::new(error, ScalarType::Text)];
-        let body = "coalesce((SELECT setting FROM pg_catalog.pg_settings WHERE lower(name) = lower($1)), \
-                    CASE WHEN $1 IS NOT NULL AND NOT $2 THEN $3 END)";
+        let error = SqlError::new(SqlState::UNDEFINED_OBJECT, "unrecognized configuration parameter");
+        let arguments = vec![
+            Typed::new(name, ScalarType::Text),
+            Typed::new_bool(missing_ok),
+            Typed::new(ScalarExpr::Error(error), ScalarType::Text),
+            Typed::new(ScalarExpr::Context(ContextValue::AllSettings), ScalarType::Jsonb),
+        ];
+        let body =
+            "CASE WHEN $2 THEN $4 ->> lower($1) WHEN $1 IS NOT NULL AND NOT $2 THEN coalesce($4 ->> lower($1), $3) END";
         self.expand_macro(body, arguments)
     }
 }

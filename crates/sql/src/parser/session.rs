@@ -112,6 +112,12 @@ impl Parser<'_> {
             return self.parse_transaction_modes().map(SessionCommand::SetTransaction);
         }
         let name = if self.accept_all(&["time", "zone"]) {
+            if self.accept("interval") {
+                // As in PostgreSQL, the setting parses the interval.
+                let value = Some(format!("INTERVAL '{}'", self.parse_string()?));
+                self.accept_all(&["hour", "to", "minute"]);
+                return Ok(SessionCommand::Set { name: "timezone".to_owned(), value, is_local });
+            }
             "timezone".to_owned()
         } else if self.accept("names") {
             "client_encoding".to_owned()

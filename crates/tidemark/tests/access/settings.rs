@@ -121,3 +121,52 @@ async fn each_client_of_pgbouncer_keeps_its_own_isolation() {
         assert_eq!(query_rows(&pooler.connect().await, SHOW_ISOLATION).await, ["strict serializable"], "{sql}");
     }
 }
+
+#[tokio::test]
+async fn a_time_zone_may_be_an_interval() {
+    let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
+    let show = "SELECT current_setting('TimeZone'), timestamptz '2024-03-01 12:00Z'";
+    let statements = [
+        "SET TIME ZONE INTERVAL '+05:20' HOUR TO MINUTE",
+        show,
+        "BEGIN; SET LOCAL TIME ZONE INTERVAL '-8 hours'",
+        show,
+        "COMMIT",
+        show,
+        "SET TIME ZONE INTERVAL '-00:00' HOUR TO MINUTE",
+        show,
+        "SET TIME ZONE INTERVAL '1 day' -- fails",
+    ];
+    assert_same_results(&cluster.connect(0).await, &connect_to(&postgres.get_url()).await, &statements).await;
+}
+
+#[tokio::test]
+async fn current_setting_takes_expressions_and_fails_only_where_it_is_evaluated() {
+    let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
+    let statements = [
+        r#"CREATE TABLE names (name text, is_optional bool); SET depot.site = 'north "\ é'; SET statement_timeout = '90s'"#,
+        "INSERT INTO names VALUES ('Depot.Site', false), ('depot.dock', true), ('statement_timeout', true), (NULL, false)",
+        "SELECT current_setting(name, is_optional), current_setting(name, NULL) FROM names ORDER BY lower(name)",
+        "SELECT current_setting(name) FROM names -- fails",
+        "INSERT INTO names VALUES (current_setting('depot.' || 'site', true)) RETURNING name",
+        "SELECT coalesce(current_setting('depot.site'), current_setting('depot.dock'))",
+        "SELECT count(*) FROM names WHERE CASE WHEN current_user = 'postgres' THEN true ELSE name = current_setting('depot.dock') END",
+        "SELECT CASE WHEN is_optional THEN current_setting('depot.dock') END FROM names -- fails",
+    ];
+    assert_same_results(&cluster.connect(0).await, &connect_to(&postgres.get_url()).await, &statements).await;
+}
+
+#[tokio::test]
+async fn date_style_cannot_tighten_the_mode_after_a_stale_read() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE docks (id int)").await;
+    query_rows(&client, "SET transaction_isolation = 'bounded staleness 9s'").await;
+    for change in [
+        "SET DateStyle = ISO",
+        "SELECT set_config('datestyle', 'ISO, transaction_isolation=bounded staleness 1s', false)",
+    ] {
+        assert_eq!(query_error(&client, &format!("TABLE docks; {change}; TABLE docks")).await.0, "25001");
+        assert_eq!(query_rows(&client, SHOW_ISOLATION).await, ["bounded staleness 9s"]);
+    }
+}
