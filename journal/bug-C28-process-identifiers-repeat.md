@@ -1,12 +1,16 @@
 # C28: process identifiers repeat after 2,146 backups
 
-**Open. Found by** the independent tester of answers.
+**Found by** the independent tester of answers.
 
-**How it shows.** `pg_terminate_backend` can end a session of another frontend.
+**Symptom.** `pg_terminate_backend` ended a session of another frontend too.
 
-**Cause,** by reading. A frontend's range of process identifiers is its node identifier modulo 2,147, and each backup takes a node
-identifier.
+**Cause.** A frontend's range of process identifiers was its node identifier modulo 2,147, and each backup takes a node identifier.
 
-**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
+**Fix.** The coordinator leader gives a registering frontend a range that no node has, and stores it in the node's descriptor. The search starts at the
+old value, so identifiers change only where they collided.
 
-**Test.** An expected failure in `tests/known_issues`: `process_id_range_repeats.py`.
+**Rejected.** Skipping colliding node identifiers needs no new field, but keeps the collisions that an earlier release has made.
+
+**Cost.** A field in the stored metadata and in the protocol. At most 2,147 frontends can be registered at once.
+
+**Test.** `frontends_keep_distinct_process_id_ranges_after_any_number_of_registrations` in the coordinator.

@@ -1,12 +1,21 @@
 # C36: simple queries get "cached plan must not change result type"
 
-**Open. Found by** the tester of clients.
+**Found by** the tester of clients.
 
-**How it shows.** An autocommit write with `RETURNING *` that overlaps an `ADD COLUMN` gets 0A000. So does a `SUBSCRIBE` in a transaction
-whose snapshot precedes it.
+**Symptom.** An autocommit write with `RETURNING *` that overlapped an `ADD COLUMN` got 0A000. So did a `SUBSCRIBE` in a transaction
+whose snapshot preceded it, and a query that waited for its timestamp.
 
-**Cause,** by reading. `recompile_statement` compares with the first plan, although the client has not seen its columns.
+**Cause.** `recompile_statement` compared with the first plan, although the client had not seen its columns.
 
-**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
+**Fix.** A statement may run with other columns if it is a `DECLARE` or a `COPY TO`, or if its `RowDescription` is still the last unsent message. That message is then
+replaced. This covers simple queries, and unnamed statements whose portal is described with their execution. A named statement keeps PostgreSQL's error.
 
-**Test.** An expected failure in `tests/known_issues`: `unprepared_statement_gets_cached_plan_error.py`.
+**A trap.** The check for revoked privileges skipped a statement that did not compile, because it would fail anyway. It now accepts changed columns too.
+
+**Rejected.** Writing the description after the execution would omit it before an error, unlike PostgreSQL.
+
+**Limit.** The error remains if a table is dropped and created with another type for a compared column while an unprepared statement on it is running.
+
+**Cost.** A write with `RETURNING` encodes its description twice.
+
+**Tests.** The module `result_columns` in `view_consistency`.

@@ -14,9 +14,6 @@ read of a stale transaction raises the session floor to the newest of them. A la
 `ADD COLUMN` makes all its retained history unreadable. Binding in the catalog of the timestamp needs a history of catalogs, and changes the
 result columns after `Describe`.
 
-**Still open.** System relations show the current catalog at any timestamp. A name resolves in the current catalog too, so after a `DROP`
-it can mean a relation later in the search path at a time when it did not. Columns that earlier releases added have no timestamp.
-
 **Cost.** A new field of tables in the stored catalog and in the protocol. A stale read of a new definition can wait for a lagging view.
 
 **Tests.** `definition_times::a_stale_read_sees_no_ddl_without_the_rows_of_its_transaction` and
@@ -29,20 +26,35 @@ it can mean a relation later in the search path at a time when it did not. Colum
 it still gives 72000. If a query has the same result columns in both shapes, it runs in the earlier one. If `*` gives it further result
 columns, it runs in the current shape, as in the last release, because `Describe` has announced that shape before the time is known.
 
-**Open again.** In that last case the later column shows its default at earlier times, also if the migration filled it with other values.
-A refusal was worse: it made retained history unreadable, whereas a resume delivers the filling as updates at its timestamp.
-
 **An incomplete fix** (`stale_transaction_sees_half_migration.py`). Only queries were checked, and not below a materialized view of their own
 transaction. A write that reads now gives 40001 in a stale transaction, and such a view counts as using every column of its inputs.
 
 **Tests.** `a_resume_across_an_added_column_delivers_every_change`, and new cases in the two tests above.
 
-**Tests of what is open.** Expected failures in `tests/known_issues`: `as_of_uses_current_catalog.py` with `added_column`, `system_relation`
-and `name_resolution`.
-
 ## A second tester
 
 `SELECT ... AS OF` ran in the earlier shape, and the snapshot of `SUBSCRIBE` at the same time in the current one, so the two disagreed. That
-snapshot now gives 72000 if the column changes its rows, as a resume does. Still open: `SELECT *` of a `NATURAL JOIN` runs in the current shape and
-joins on the later column, so it disagrees with `count(*)` of the same join. The release gave both the same wrong answer. A column name in a
-subquery that the earlier shape lacks binds to the outer query, as it did at that time, instead of giving 72000.
+snapshot now gives 72000 if the column changes its rows, as a resume does. A column name in a
+subquery that the earlier shape lacks binds to the outer query, as it did at that time.
+
+## One catalog for a statement
+
+Three uses of the current catalog remained.
+
+| Use | Fix |
+|---|---|
+| `*` showed a later column's default, and `NATURAL JOIN` joined on it. | The statement runs in the earlier shape, and its unsent description is replaced (see C36). If the client already has the description, it gets 72000. |
+| After a `DROP`, a name meant a relation later in the search path. | The catalog records the drop while another schema has that name. The binder lists the names that the search path skipped. |
+| System relations and `current_schema()` showed later DDL. | The catalog records its last change, and the last one of its schemas. |
+
+The last two count as definitions: they raise the floor of a stale read, or give 72000. Answering instead needs a history of catalogs, without a bound under
+`RETAIN HISTORY`. A query of system relations alone also raises the floor to the DDL that it shows. `pg_type` is constant and `pg_namespace` has its own time,
+so a driver's type lookup rarely does.
+
+A resume still has the current columns if they only add to each row, which the optimizer decides. The subscriber needs the updates that fill the column.
+
+**What the stored data do not allow.** Earlier releases recorded no time for a drop or an added column.
+
+**Cost.** A field in the stored catalog and in the protocol. With drivers that describe a statement first, `SELECT * ... AS OF` before an `ADD COLUMN` must name its columns.
+
+**Tests.** The module `historical_catalogs`. One expectation of `as_of_refuses_only_the_queries_that_name_a_later_column` had the default, and now lacks the column.

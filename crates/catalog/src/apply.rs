@@ -264,6 +264,7 @@ impl Catalog {
             self.check_no_restore()?;
         }
         let may_invalidate_writes = self.may_invalidate_writes(operation);
+        let is_skipped = self.is_skipped(operation);
         match operation {
             CatalogOp::Restore { backup_timestamp, step } => {
                 self.apply_restore_step(*backup_timestamp, step, timestamp)?
@@ -282,7 +283,7 @@ impl Catalog {
             CatalogOp::CreateWithId { id, operation } => return self.create_with_id(*id, operation, timestamp),
             CatalogOp::RequireVersion(version) if *version == self.version => return Ok(()),
             CatalogOp::RequireVersion(_) => return Err(build_concurrent_ddl_error("the catalog changed")),
-            _ if self.is_skipped(operation) => {}
+            _ if is_skipped => {}
             CatalogOp::CreateItem { name, owner, create_sql, dependencies, kind, .. } => self.create_item(Item {
                 id: CollectionId(self.next_item_id),
                 id_offset: self.restores.item_id_offset,
@@ -317,7 +318,7 @@ impl Catalog {
                 if !if_exists {
                     ids.iter().try_for_each(|id| self.require_item(*id).map(drop))?;
                 }
-                self.drop_items(ids.iter().copied().collect(), *cascade)?;
+                self.drop_items(ids.iter().copied().collect(), *cascade, timestamp)?;
             }
             CatalogOp::AddColumn { table, column, default, existing_value } => {
                 self.add_column(*table, column, default, existing_value, timestamp)?;
@@ -332,7 +333,7 @@ impl Catalog {
                 _ => return Err(SqlError::internal(format!("item {id} is not a materialized view"))),
             },
             CatalogOp::CreateSchema { name, owner, .. } => self.create_schema(name, owner)?,
-            CatalogOp::DropSchema { name, cascade } => self.drop_schema(name, *cascade)?,
+            CatalogOp::DropSchema { name, cascade } => self.drop_schema(name, *cascade, timestamp)?,
             CatalogOp::CreateCluster { name, replication_factor, .. } => {
                 self.create_cluster(name, *replication_factor)?;
             }
@@ -341,7 +342,7 @@ impl Catalog {
                 let cluster = self.clusters.get_mut(id).ok_or_else(|| build_dropped_cluster_error(*id))?;
                 cluster.replication_factor = *replication_factor;
             }
-            CatalogOp::DropCluster { id, cascade } => self.drop_cluster(*id, *cascade)?,
+            CatalogOp::DropCluster { id, cascade } => self.drop_cluster(*id, *cascade, timestamp)?,
             CatalogOp::CreateRole { name, options } => self.create_role(name, options)?,
             CatalogOp::AlterRole { name, options } => self.alter_role(name, options)?,
             CatalogOp::DropRole { name } => self.drop_role(name)?,
@@ -358,6 +359,9 @@ impl Catalog {
         }
         self.version += 1;
         self.record_privilege_change(operation);
+        if !is_skipped {
+            self.record_change_time(operation, timestamp);
+        }
         if may_invalidate_writes {
             self.last_invalidation_version = self.version;
         }
@@ -442,13 +446,13 @@ impl Catalog {
 
     fn replace_item(&mut self, old_id: CollectionId, new: Item) -> SqlResult<()> {
         let mut next = self.clone();
-        next.drop_items(BTreeSet::from([old_id]), false)?;
+        next.drop_items(BTreeSet::from([old_id]), false, new.created_at)?;
         next.create_item(new)?;
         *self = next;
         Ok(())
     }
 
-    fn drop_items(&mut self, mut ids: BTreeSet<CollectionId>, cascade: bool) -> SqlResult<()> {
+    fn drop_items(&mut self, mut ids: BTreeSet<CollectionId>, cascade: bool, timestamp: Timestamp) -> SqlResult<()> {
         // Dependencies have smaller identifiers, so one ascending pass finds all transitive dependents.
         for item in self.items.values() {
             let Some(dependency) = item.dependencies.iter().find(|id| ids.contains(id)) else { continue };
@@ -462,6 +466,7 @@ impl Catalog {
         for id in ids {
             let Some(item) = self.items.remove(&id) else { continue };
             self.modify_schema(&item.name.schema)?.items.remove(&item.name.item);
+            self.record_drop_time(&item.name, timestamp);
             self.indexes.remove(&id);
             if let Some(indexes) = item.as_index().and_then(|index| self.indexes.get_mut(&index.on)) {
                 Arc::make_mut(indexes).retain(|index| *index != id);
@@ -471,10 +476,16 @@ impl Catalog {
     }
 
     /// Drops `ids`, the contents of the schema or cluster `description`, which requires `cascade`.
-    fn drop_contents(&mut self, description: &str, ids: BTreeSet<CollectionId>, cascade: bool) -> SqlResult<()> {
+    fn drop_contents(
+        &mut self,
+        description: &str,
+        ids: BTreeSet<CollectionId>,
+        cascade: bool,
+        timestamp: Timestamp,
+    ) -> SqlResult<()> {
         match ids.first() {
             Some(id) if !cascade => Err(build_dependency_error(description, self.require_item(*id)?)),
-            _ => self.drop_items(ids, true),
+            _ => self.drop_items(ids, true, timestamp),
         }
     }
 
@@ -513,9 +524,9 @@ impl Catalog {
         Ok(())
     }
 
-    fn drop_schema(&mut self, name: &str, cascade: bool) -> SqlResult<()> {
+    fn drop_schema(&mut self, name: &str, cascade: bool, timestamp: Timestamp) -> SqlResult<()> {
         let ids = self.require_schema(name)?.items.values().copied().collect();
-        self.drop_contents(&format!("schema {name}"), ids, cascade)?;
+        self.drop_contents(&format!("schema {name}"), ids, cascade, timestamp)?;
         self.schemas.remove(name);
         Ok(())
     }
@@ -531,10 +542,15 @@ impl Catalog {
         Ok(())
     }
 
-    fn drop_cluster(&mut self, id: ClusterId, cascade: bool) -> SqlResult<()> {
+    fn drop_cluster(&mut self, id: ClusterId, cascade: bool, timestamp: Timestamp) -> SqlResult<()> {
         let cluster = self.clusters.get(&id).ok_or_else(|| build_dropped_cluster_error(id))?;
         let views = self.list_items().filter(|item| item.as_materialized_view().is_some_and(|view| view.cluster == id));
-        self.drop_contents(&format!("cluster {}", cluster.name), views.map(|item| item.id).collect(), cascade)?;
+        self.drop_contents(
+            &format!("cluster {}", cluster.name),
+            views.map(|item| item.id).collect(),
+            cascade,
+            timestamp,
+        )?;
         self.clusters.remove(&id);
         Ok(())
     }

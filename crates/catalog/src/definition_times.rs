@@ -7,9 +7,19 @@ use tidemark_repr::{Row, SqlError, SqlResult, SqlState, Timestamp};
 
 use crate::*;
 
-/// The relations that a statement reads, also through plain views. Each has the number of its leading columns among
-/// which are all added columns that the statement uses.
-pub type UsedDefinitions = BTreeMap<CollectionId, usize>;
+/// The parts of the catalog that determine the result of a statement.
+#[derive(Clone, Debug, Default)]
+pub struct UsedDefinitions {
+    /// The relations that it reads, also through plain views. Each has the number of its leading columns among which
+    /// are all added columns that the statement uses.
+    pub column_counts: BTreeMap<CollectionId, usize>,
+    /// The names that the search path tried before it found one of its relations.
+    pub skipped_names: BTreeSet<QualifiedName>,
+    /// Whether it depends on which schemas exist.
+    pub reads_schemas: bool,
+    /// Whether it reads a system relation that any DDL can change.
+    pub reads_all_objects: bool,
+}
 
 impl Table {
     /// Returns the timestamp at which the column `index` was added, unless it is as old as the table or that is unknown.
@@ -22,7 +32,18 @@ impl Catalog {
     /// Returns a timestamp from which [`Self::check_definitions`] always succeeds.
     pub fn get_definition_timestamp(&self, definitions: &UsedDefinitions) -> Timestamp {
         let restore_end = self.list_restore_intervals().last().map_or(0, |interval| interval.end);
-        self.list_definition_times(definitions).map(|(timestamp, ..)| timestamp).fold(restore_end, Ord::max)
+        let definition_times = self.list_definition_times(definitions).map(|(timestamp, ..)| timestamp);
+        let drop_times = definitions.skipped_names.iter().map(|name| self.get_drop_timestamp(name));
+        definition_times.chain(drop_times).fold(restore_end.max(self.get_system_timestamp(definitions)), Ord::max)
+    }
+
+    /// Returns the time since which the statement's reads of the catalog itself have had their present results.
+    fn get_system_timestamp(&self, definitions: &UsedDefinitions) -> Timestamp {
+        match definitions {
+            UsedDefinitions { reads_all_objects: true, .. } => self.get_change_timestamp(),
+            UsedDefinitions { reads_schemas: true, .. } => self.get_schema_change_timestamp(),
+            _ => 0,
+        }
     }
 
     /// Fails with 72000 if one of `definitions` is newer than `timestamp`, or a restore was loading their rows then.
@@ -31,8 +52,17 @@ impl Catalog {
             SqlError::new(SqlState::SNAPSHOT_TOO_OLD, format!("timestamp {timestamp} is not readable: {cause}"))
         };
         let restore = self.list_restore_intervals().iter().find(|interval| interval.contains(&timestamp));
-        if let Some(interval) = restore.filter(|_| !definitions.is_empty()) {
+        if let Some(interval) = restore.filter(|_| !definitions.column_counts.is_empty()) {
             return Err(build_error(format!("it is between a backup and the end of its restore at {}", interval.end)));
+        }
+        let changed_at = self.get_system_timestamp(definitions);
+        if changed_at > timestamp {
+            return Err(build_error(format!("the query reads the catalog, which changed at {changed_at}"))
+                .with_hint("Read the system relations in a query of their own, at the current timestamp."));
+        }
+        if let Some(name) = definitions.skipped_names.iter().find(|name| self.get_drop_timestamp(name) > timestamp) {
+            return Err(build_error(format!("\"{}\" can then have meant {name}, which was dropped later", name.item))
+                .with_hint("Qualify the name with its schema."));
         }
         match self.list_definition_times(definitions).find(|(defined_at, ..)| *defined_at > timestamp) {
             None => Ok(()),
@@ -48,7 +78,7 @@ impl Catalog {
     /// Returns a copy in which the tables among `definitions` have only the columns that they had at `timestamp`.
     pub fn remove_later_columns(&self, definitions: &UsedDefinitions, timestamp: Timestamp) -> Self {
         let mut earlier = self.clone();
-        for id in definitions.keys() {
+        for id in definitions.column_counts.keys() {
             let Some(ItemKind::Table(table)) = earlier.items.get_mut(id).map(|item| &mut Arc::make_mut(item).kind)
             else {
                 continue;
@@ -71,10 +101,12 @@ impl Catalog {
     pub fn expand_uncommitted_views(&self, definitions: &UsedDefinitions, committed: &Self) -> UsedDefinitions {
         let is_uncommitted = |item: &Item| committed.get_item(item.id).is_none();
         let is_computed = |item: &Item| !item.is_collection() || is_uncommitted(item);
-        let items = definitions.keys().filter_map(|id| self.get_item(*id));
+        let items = definitions.column_counts.keys().filter_map(|id| self.get_item(*id));
         let views = items.filter(|item| item.as_materialized_view().is_some() && is_uncommitted(item));
         let inputs = views.flat_map(|view| self.list_reachable_items(view.id, is_computed));
-        definitions.clone().into_iter().chain(inputs.map(|input| (input.id, usize::MAX))).collect()
+        let mut expanded = definitions.clone();
+        expanded.column_counts.extend(inputs.map(|input| (input.id, usize::MAX)));
+        expanded
     }
 
     /// Lists the time of each plain view, and of each table's last used column with its index. The since of a collection
@@ -83,7 +115,7 @@ impl Catalog {
         &self,
         definitions: &UsedDefinitions,
     ) -> impl Iterator<Item = (Timestamp, &Item, Option<usize>)> {
-        definitions.iter().filter_map(|(id, column_count)| {
+        definitions.column_counts.iter().filter_map(|(id, column_count)| {
             let item: &Item = self.get_item(*id)?;
             match &item.kind {
                 ItemKind::View(_) => Some((item.created_at, item, None)),

@@ -9,6 +9,7 @@
 mod apply;
 mod archives;
 mod capacity;
+mod change_times;
 mod collection_graph;
 mod conditions;
 mod copies;
@@ -100,6 +101,8 @@ pub struct Catalog {
     /// By the name of a role, or `public`.
     #[serde(default)]
     privilege_changes: Arc<BTreeMap<String, privilege_changes::PrivilegeChanges>>,
+    #[serde(default)]
+    change_times: change_times::ChangeTimes,
 }
 
 impl Default for Catalog {
@@ -138,6 +141,7 @@ impl Default for Catalog {
             restores: restore::RestoreState::default(),
             reservations: Arc::default(),
             privilege_changes: Arc::default(),
+            change_times: change_times::ChangeTimes::default(),
         }
     }
 }

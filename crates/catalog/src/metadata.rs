@@ -83,7 +83,13 @@ pub struct NodeDescriptor {
     /// A cut that this ingest worker has seen and that the coordinators lack. Its next registration clears it.
     #[serde(default)]
     pub lost_cut: Option<Timestamp>,
+    /// The index of a frontend's range of process identifiers, which no other node has. Its registration assigns it.
+    #[serde(default)]
+    pub process_id_range: Option<u32>,
 }
+
+/// Each frontend owns a range of this many process identifiers.
+pub const PROCESS_ID_RANGE: i32 = 1_000_000;
 
 impl NodeDescriptor {
     /// Returns whether the node belongs to a deployment on one machine.

@@ -144,6 +144,7 @@ impl Catalog {
             },
             schemas: source.schemas.clone(),
             roles: source.roles.clone(),
+            change_times: source.change_times.clone(),
             ..self.clone()
         };
         // Without a password in the backup, the superuser keeps the one that it has in the target.

@@ -1,6 +1,10 @@
 //! The metadata changes of one cut, while the leader collects them.
 
-use tidemark_catalog::metadata::{Metadata, MetadataChange, MetadataUpdate, NodeDescriptor, NodeStatus, Role};
+use std::collections::BTreeSet;
+
+use tidemark_catalog::metadata::{
+    Metadata, MetadataChange, MetadataUpdate, NodeDescriptor, NodeStatus, PROCESS_ID_RANGE, Role,
+};
 use tidemark_catalog::{CatalogDependencies, CatalogOp};
 use tidemark_protocol::control::Registration;
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
@@ -10,6 +14,8 @@ use crate::drains::check_drain;
 
 /// Lower identifiers are reserved for coordinators.
 const FIRST_ASSIGNED_NODE_ID: u32 = 16;
+/// The number of ranges of process identifiers that fit into a positive 32-bit integer.
+const RANGE_COUNT: u32 = (i32::MAX / PROCESS_ID_RANGE) as u32;
 
 /// A request that changes the metadata.
 #[derive(Clone, Debug)]
@@ -113,6 +119,10 @@ impl MetadataDraft {
             self.last_node_id += 1;
             self.last_node_id
         });
+        let process_id_range = match existing.as_ref().and_then(|node| node.process_id_range) {
+            None if role == Role::Frontend => Some(self.select_process_id_range(id)?),
+            range => range,
+        };
         self.try_push_change(MetadataChange::SetNode(NodeDescriptor {
             id: NodeId(id),
             lane: existing.as_ref().and_then(|node| node.lane),
@@ -125,7 +135,19 @@ impl MetadataDraft {
             is_draining: is_draining || existing.is_some_and(|node| node.is_draining),
             has_stored_identity: true,
             lost_cut: None,
+            process_id_range,
         }))
+    }
+
+    /// Returns a range that no node has. The search starts at `node_id`, so a removed frontend's range is reused late.
+    fn select_process_id_range(&self, node_id: u32) -> SqlResult<u32> {
+        let used_ranges: BTreeSet<_> = self.metadata.nodes.values().filter_map(|node| node.process_id_range).collect();
+        let start = node_id % RANGE_COUNT;
+        (start..RANGE_COUNT).chain(0..start).find(|range| !used_ranges.contains(range)).ok_or_else(|| {
+            let message =
+                format!("the deployment has {RANGE_COUNT} frontends, which is the limit; drain a stopped one");
+            SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+        })
     }
 
     pub(crate) fn into_update(self) -> Option<MetadataUpdate> {
@@ -137,6 +159,29 @@ impl MetadataDraft {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn frontends_keep_distinct_process_id_ranges_after_any_number_of_registrations() {
+        let mut metadata = Metadata::default();
+        let mut register_frontend = |name: &str, last_node_id| {
+            let mut draft = MetadataDraft::new(&metadata, last_node_id, 1);
+            let registration = Registration {
+                name: name.into(),
+                role: Role::Frontend,
+                address: String::new(),
+                coordinator_index: None,
+                cluster: None,
+                is_draining: false,
+            };
+            draft.register_node(registration).unwrap();
+            metadata = draft.metadata;
+            metadata.find_node(name).unwrap().process_id_range.unwrap()
+        };
+        // All new identifiers are congruent to the last range.
+        let ranges = [("a", 1), ("b", 2), ("c", 5), ("b", 6), ("a", 7)]
+            .map(|(name, cycle)| register_frontend(name, cycle * RANGE_COUNT - 2));
+        assert_eq!(ranges, [RANGE_COUNT - 1, 0, 1, 0, RANGE_COUNT - 1]);
+    }
 
     #[test]
     #[should_panic(expected = "only a change to the catalog can fail")]

@@ -13,17 +13,13 @@ use futures::future::join_all;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tidemark_catalog::RoleIdentity;
-use tidemark_catalog::metadata::{NodeStatus, Role};
+use tidemark_catalog::metadata::{Metadata, NodeStatus, PROCESS_ID_RANGE, Role};
 use tidemark_client::NodeContext;
 use tidemark_protocol::sessions::{Activity, PeerRequest, PeerResponse, SessionDescription, Signal, SignalAuthority};
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState};
 use tidemark_runtime::timing::STATUS_TIMEOUT;
 use tidemark_runtime::{RpcPool, Service, serve_requests};
 
-/// Each frontend owns a range of this many process identifiers.
-const PROCESS_ID_RANGE: i32 = 1_000_000;
-/// The number of ranges that fit into a positive 32-bit integer.
-const RANGE_COUNT: u32 = (i32::MAX / PROCESS_ID_RANGE) as u32;
 const EMPTY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The part of a session that other tasks can reach.
@@ -108,6 +104,8 @@ struct SessionTable {
 /// The sessions of this frontend, and the connections to the other frontends.
 pub struct SessionRegistry {
     node: NodeContext,
+    /// The first process identifier of this frontend. One that was removed while it started has none, and admits no session.
+    range_start: Option<i32>,
     peers: RpcPool<PeerRequest, PeerResponse>,
     table: Mutex<SessionTable>,
 }
@@ -115,8 +113,9 @@ pub struct SessionRegistry {
 impl SessionRegistry {
     /// Creates the registry and serves it to the other frontends.
     pub fn start(node: &NodeContext) -> Arc<Self> {
+        let range_start = find_range_start(&node.control.get_metadata(), node.control.get_node_id());
         let peers = RpcPool::new(&node.network, Service::Frontend);
-        let registry = Arc::new(Self { node: node.clone(), peers, table: Mutex::default() });
+        let registry = Arc::new(Self { node: node.clone(), range_start, peers, table: Mutex::default() });
         let served = registry.clone();
         let handler = move |request| std::future::ready(served.answer_request(request));
         tidemark_runtime::spawn(serve_requests(&node.network, Service::Frontend, handler));
@@ -134,7 +133,7 @@ impl SessionRegistry {
         if table.handles.len() >= max_session_count {
             return None;
         }
-        let range_start = compute_range_start(self.node.control.get_node_id());
+        let range_start = self.range_start?;
         let mut offsets = (table.last_offset + 1..PROCESS_ID_RANGE).chain(1..=table.last_offset);
         table.last_offset = offsets.find(|offset| !table.handles.contains_key(&(range_start + offset)))?;
         let handle = Arc::new(SessionHandle {
@@ -178,7 +177,11 @@ impl SessionRegistry {
 
     /// Sends `signal` to the session `process_id` of any frontend. Returns whether it was found.
     pub async fn send_signal(&self, process_id: i32, signal: Signal, authority: SignalAuthority) -> SqlResult<bool> {
-        let is_owner = |node| compute_range_start(node) == process_id - process_id % PROCESS_ID_RANGE;
+        let (metadata, range_start) = (self.node.control.get_metadata(), process_id - process_id % PROCESS_ID_RANGE);
+        let is_owner = |node| match node == self.node.control.get_node_id() {
+            true => self.range_start == Some(range_start),
+            false => find_range_start(&metadata, node) == Some(range_start),
+        };
         let mut is_found = false;
         for response in self.ask_frontends(PeerRequest::Signal { process_id, signal, authority }, is_owner).await {
             if let PeerResponse::Signaled(result) = response {
@@ -226,8 +229,8 @@ impl SessionRegistry {
     }
 }
 
-fn compute_range_start(node: NodeId) -> i32 {
-    (node.0 % RANGE_COUNT) as i32 * PROCESS_ID_RANGE
+fn find_range_start(metadata: &Metadata, node: NodeId) -> Option<i32> {
+    Some(metadata.get_node(node)?.process_id_range? as i32 * PROCESS_ID_RANGE)
 }
 
 fn deliver_signal(handle: &SessionHandle, signal: Signal, authority: &SignalAuthority) -> SqlResult<bool> {

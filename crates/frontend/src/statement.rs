@@ -142,7 +142,7 @@ impl Compiled {
             columns: None,
             dependencies: BTreeSet::new(),
             privileges: RequiredPrivileges::new(),
-            definitions: UsedDefinitions::new(),
+            definitions: UsedDefinitions::default(),
             activity_text: Arc::default(),
             catalog: ArcSwapWeak::new(Weak::new()),
             footprint: None,

@@ -128,6 +128,7 @@ impl Deployment {
             incarnation,
             has_stored_identity: true,
             lost_cut: None,
+            process_id_range: None,
             status: NodeStatus::Up,
             is_draining: false,
             lane: None,

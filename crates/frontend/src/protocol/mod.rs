@@ -38,6 +38,11 @@ impl Formats {
         format.copied().unwrap_or(Format::Text)
     }
 
+    /// Returns whether the list describes any number of values.
+    pub fn is_uniform(&self) -> bool {
+        self.0.iter().all(|format| *format == self.0[0])
+    }
+
     /// Checks that the list can describe `value_count` values, which the error calls `noun`.
     pub fn check_count(&self, value_count: usize, noun: &str) -> Result<(), SqlError> {
         let format_count = self.0.len();

@@ -65,7 +65,7 @@ impl Session {
             && row_limit == usize::MAX
             && select.is_deferrable()
         {
-            return self.defer_read(portal).await;
+            return self.defer_read(portal, position).await;
         }
         let ends_transaction = matches!(command, Some(SessionCommand::Commit | SessionCommand::Rollback));
         self.run_pending_reads(ends_transaction).await?;
@@ -75,7 +75,14 @@ impl Session {
         self.mark_active(compiled);
         let source = match (std::mem::replace(&mut portal.state, PortalState::Finished(None)), command) {
             (PortalState::Unstarted, Some(command)) => self.execute_command(command, compiled).await?,
-            (PortalState::Unstarted, None) => Box::pin(self.start_statement(portal, position)).await?,
+            (PortalState::Unstarted, None) => {
+                let source = Box::pin(self.start_statement(portal, position)).await?;
+                if let Some((source, described)) = source.as_ref().zip(portal.prepared.compiled.columns.as_ref()) {
+                    self.replace_description(described, &source.columns, &portal.formats)?;
+                    portal.actual_columns = Some(source.columns.clone());
+                }
+                source
+            }
             (PortalState::Running(source), _) => Some(source),
             (PortalState::Failed(error), _) => return Err(error),
             (PortalState::Finished(Some(tag)), _) => Some(RowSource::new(None, [], tag)),
@@ -104,11 +111,13 @@ impl Session {
             self.fetch_clock(needs_clock).await?;
             (portal.prepared, portal.parameters) =
                 self.run_computation(|session| session.bind_arguments(name, arguments, &portal.parameters)).await??;
+            portal.has_named_statement = true;
             if self.needs_revocation_check() {
                 self.wait_and_fail_if_revoked(&portal.prepared).await?;
             }
         }
-        let (prepared, parameters) = (portal.prepared.as_ref(), &portal.parameters);
+        let variable = self.may_change_columns(portal, position).then(|| portal.prepared.with_variable_columns());
+        let (prepared, parameters) = (variable.as_ref().unwrap_or(&portal.prepared), &portal.parameters);
         if !matches!(&prepared.compiled.action, Action::Select(select) if select.is_deferrable()) {
             move_task(&self.frontend.foreground).await;
         }
@@ -192,6 +201,7 @@ impl Session {
     ) -> SqlResult<()> {
         let rows = self.open_rows(prepared, parameters).await?;
         let mut cursor = Portal::new(Prepared::new(None, source.clone()), Row::EMPTY, Formats::default());
+        cursor.actual_columns = Some(rows.columns.clone());
         cursor.state = PortalState::Running(rows);
         self.portals.insert_portal(name, cursor)?;
         self.connection.output.write_completion("DECLARE CURSOR");

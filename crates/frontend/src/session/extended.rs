@@ -63,7 +63,9 @@ impl Session {
             bind.result_formats.check_count(columns.len(), "result columns")?;
         }
         let parameters = self.decode_parameters(&mut bind, &prepared)?;
-        self.portals.insert_portal(bind.portal, Portal::new(prepared, parameters, bind.result_formats))?;
+        let mut portal = Portal::new(prepared, parameters, bind.result_formats);
+        portal.has_named_statement = !bind.statement.is_empty();
+        self.portals.insert_portal(bind.portal, portal)?;
         self.connection.output.write_signal(Signal::BindComplete);
         Ok(())
     }
@@ -97,18 +99,19 @@ impl Session {
 
     pub(super) fn handle_describe(&mut self, target: Target<'_>) -> SqlResult<()> {
         let text_formats = Formats::default();
-        let (compiled, formats) = match target {
+        self.portals.record_description(&target);
+        let (compiled, actual_columns, formats) = match target {
             Target::Statement(name) => {
                 let prepared = self.statements.get_statement(name)?;
                 self.connection.output.write_parameter_description(prepared.get_parameter_types());
-                (&prepared.compiled, &text_formats)
+                (&prepared.compiled, None, &text_formats)
             }
             Target::Portal(name) => {
                 let portal = self.portals.get_portal(name)?;
-                (&portal.prepared.compiled, &portal.formats)
+                (&portal.prepared.compiled, portal.actual_columns.as_ref(), &portal.formats)
             }
         };
-        match &compiled.columns {
+        match actual_columns.or(compiled.columns.as_ref()) {
             Some(columns) => self.connection.output.write_row_description(columns, formats),
             None => match self.find_result_columns(compiled) {
                 Some(columns) => self.connection.output.write_row_description(&columns, formats),

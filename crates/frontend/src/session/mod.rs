@@ -21,6 +21,7 @@ mod portal;
 mod prepare;
 mod privileges;
 mod query;
+mod result_columns;
 mod scheduled_write;
 mod simple;
 mod snapshot;

@@ -14,6 +14,7 @@ use tidemark_repr::{Row, SqlError, SqlResult, SqlState};
 use tokio::time::Instant;
 
 use super::Session;
+use super::execute::Position;
 use super::leading_reads::has_lagging_input;
 use super::portal::{Portal, PortalState};
 use super::prepare::Prepared;
@@ -32,6 +33,8 @@ pub struct PendingRead {
     recompiled: Option<Arc<Compiled>>,
     parameters: Row,
     formats: Formats,
+    /// Whether the result columns may still change, unless their description has been sent.
+    has_own_description: bool,
     /// The size of the output that precedes the result.
     output_offset: usize,
     /// The unnamed statement at that point. If the query fails, a later `Parse` must not have replaced it.
@@ -61,11 +64,12 @@ impl PendingRead {
 
 impl Session {
     /// Records the query of `portal`.
-    pub(super) async fn defer_read(&mut self, portal: &mut Portal) -> SqlResult<()> {
+    pub(super) async fn defer_read(&mut self, portal: &mut Portal, position: Position) -> SqlResult<()> {
         portal.state = PortalState::Finished(Some(CommandTag::Counted("SELECT")));
         self.pending_reads.push(PendingRead {
             prepared: portal.prepared.clone(),
             recompiled: portal.prepared.get_replacement(),
+            has_own_description: self.has_own_description(portal, position),
             parameters: std::mem::take(&mut portal.parameters),
             formats: std::mem::take(&mut portal.formats),
             output_offset: self.connection.output.get_byte_size(),
@@ -183,13 +187,21 @@ impl Session {
         catalog: &Arc<tidemark_catalog::Catalog>,
     ) -> Option<(usize, SqlError)> {
         reads.iter_mut().enumerate().find_map(|(index, read)| {
-            let result = self.recompile_statement(&read.prepared, catalog);
+            let result = match self.recompile_statement(&read.prepared, catalog) {
+                Err(error) if read.has_own_description && error.state == SqlState::FEATURE_NOT_SUPPORTED => {
+                    self.recompile_statement(&read.prepared.with_variable_columns(), catalog)
+                }
+                result => result,
+            };
             result.map(|recompiled| read.recompiled = recompiled).err().map(|error| (index, error))
         })
     }
 
     async fn send_result(&mut self, read: &PendingRead, rows: Vec<Row>) -> SqlResult<()> {
-        let columns = read.prepared.compiled.columns.as_deref().unwrap_or_default();
+        if let (Some(described), Some(actual)) = (&read.prepared.compiled.columns, &read.get_plan().columns) {
+            self.replace_description(described, actual, &read.formats)?;
+        }
+        let columns = read.get_plan().columns.as_deref().unwrap_or_default();
         let encoding = RowEncoding { columns, formats: &read.formats, time_zone: self.settings.bind_context.time_zone };
         let row_count = rows.len();
         for row in rows {

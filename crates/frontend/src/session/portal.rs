@@ -16,7 +16,7 @@ use super::prepare::Prepared;
 use super::transaction::Block;
 use crate::build_limit_error;
 use crate::copy::CopyEncoder;
-use crate::protocol::{CommandTag, Formats, RowEncoding, Signal};
+use crate::protocol::{CommandTag, Formats, RowEncoding, Signal, Target};
 use crate::statement::Action;
 use crate::subscribe::{MAX_BACKLOG_ROW_COUNT, Subscription, SubscriptionEncoder};
 use crate::threads::move_task;
@@ -30,6 +30,10 @@ pub struct Portal {
     pub parameters: Row,
     pub formats: Formats,
     pub state: PortalState,
+    /// Whether `prepared` has a name, so that the client can rely on its first description.
+    pub has_named_statement: bool,
+    /// The result columns, once the statement has started to return rows.
+    pub actual_columns: Option<Arc<[Column]>>,
     /// Covers `parameters` once the portal belongs to a session.
     memory: MemoryReservation,
     /// The number of portals that the session had opened before this one.
@@ -54,9 +58,16 @@ impl Portal {
             parameters,
             formats,
             state: PortalState::Unstarted,
+            has_named_statement: false,
+            actual_columns: None,
             memory: MemoryReservation::default(),
             sequence_number: 0,
         }
+    }
+
+    /// Returns the result columns, unless they are those of a `FETCH` or of an `EXECUTE` that has not started.
+    pub fn get_columns(&self) -> Option<Arc<[Column]>> {
+        self.actual_columns.as_ref().or(self.prepared.compiled.columns.as_ref()).cloned()
     }
 
     /// Returns whether the portal has a query without side effects that has not run.
@@ -109,6 +120,8 @@ pub struct Portals {
     unnamed: Option<Portal>,
     named: tidemark_repr::hash::HashMap<String, Portal>,
     opened_count: u64,
+    /// The sequence number of the portal of the last `Describe`.
+    last_described_number: Option<u64>,
 }
 
 impl Portals {
@@ -116,6 +129,19 @@ impl Portals {
     pub fn get_portal(&self, name: &str) -> SqlResult<&Portal> {
         let portal = if name.is_empty() { self.unnamed.as_ref() } else { self.named.get(name) };
         portal.ok_or_else(|| build_missing_error(name))
+    }
+
+    /// Records a `Describe` of `target`.
+    pub fn record_description(&mut self, target: &Target<'_>) {
+        self.last_described_number = match target {
+            Target::Portal(name) => self.get_portal(name).ok().map(|portal| portal.sequence_number),
+            Target::Statement(_) => None,
+        };
+    }
+
+    /// Returns whether the last `Describe` was of `portal`.
+    pub fn is_last_described(&self, portal: &Portal) -> bool {
+        self.last_described_number == Some(portal.sequence_number)
     }
 
     /// Removes and returns the portal `name`.
@@ -297,7 +323,7 @@ impl Session {
         move_task(&self.frontend.background).await;
         let mut portal = self.portals.take_portal(name)?;
         let result = self.fetch_from_portal(&mut portal, row_count, timeout).await;
-        let columns = portal.prepared.compiled.columns.clone();
+        let columns = portal.get_columns();
         self.portals.restore_portal(name, portal);
         Ok(RowSource { has_taken_effect: true, ..RowSource::new(columns, result?, CommandTag::Counted("FETCH")) })
     }

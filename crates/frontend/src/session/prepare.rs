@@ -29,12 +29,14 @@ pub struct Prepared {
     replacement: Mutex<Option<Arc<Compiled>>>,
     /// If `parsed` is a [`Template`], the types and values of the literals that its parameters replace.
     literals: Option<(ParameterHints, Row)>,
+    /// Whether a later plan may have other result columns than `compiled`.
+    has_variable_columns: bool,
 }
 
 impl Prepared {
     /// Pairs `parsed` with its first plan.
     pub fn new(parsed: Option<Arc<Parsed>>, compiled: Arc<Compiled>) -> Arc<Self> {
-        Arc::new(Self { parsed, compiled, replacement: Mutex::default(), literals: None })
+        Arc::new(Self { parsed, compiled, replacement: Mutex::default(), literals: None, has_variable_columns: false })
     }
 
     /// Returns the types of the parameters that the client has written.
@@ -45,6 +47,22 @@ impl Prepared {
     /// Returns the parameters of the plan of a template.
     pub fn get_literal_values(&self) -> Option<Row> {
         self.literals.as_ref().map(|(_, values)| values.clone())
+    }
+
+    /// Returns a copy for one execution, whose result columns the client does not know yet.
+    pub fn with_variable_columns(&self) -> Self {
+        Self {
+            parsed: self.parsed.clone(),
+            compiled: self.compiled.clone(),
+            replacement: Mutex::new(self.get_replacement()),
+            literals: self.literals.clone(),
+            has_variable_columns: true,
+        }
+    }
+
+    /// Returns the columns of the rows of the latest plan.
+    pub fn get_latest_columns(&self) -> Option<Arc<[Column]>> {
+        self.replacement.lock().as_ref().unwrap_or(&self.compiled).get_row_source().columns.clone()
     }
 
     /// Returns the latest plan, if it is not the first.
@@ -208,7 +226,13 @@ impl Session {
     ) -> Option<Arc<Prepared>> {
         let values = literals.pack_parameters(&compiled.parameter_types, self.settings.bind_context.time_zone)?;
         let literals = Some((literals.list_types(), values));
-        Some(Arc::new(Prepared { parsed: Some(parsed.clone()), compiled, replacement: Mutex::default(), literals }))
+        Some(Arc::new(Prepared {
+            parsed: Some(parsed.clone()),
+            compiled,
+            replacement: Mutex::default(),
+            literals,
+            has_variable_columns: false,
+        }))
     }
 
     /// Returns the plan of `prepared` for `catalog`, or `None` if its own plan is still valid.
@@ -231,7 +255,7 @@ impl Session {
             None => original.parameter_types.iter().copied().map(Some).collect(),
         };
         let compiled = self.connection.run_interruptibly(|| parsed.compile(catalog, context, &hints))??;
-        if !list_column_types(&compiled).eq(list_column_types(original)) {
+        if !prepared.has_variable_columns && !list_column_types(&compiled).eq(list_column_types(original)) {
             return Err(build_changed_plan_error("result type"));
         }
         if prepared.literals.is_some() && compiled.parameter_types != original.parameter_types {
@@ -251,7 +275,7 @@ impl Session {
     pub(super) fn find_result_columns(&self, compiled: &Compiled) -> Option<Arc<[Column]>> {
         match &compiled.action {
             Action::Session(SessionCommand::Fetch { name, is_move: false, .. }) => {
-                self.portals.get_portal(name).ok()?.prepared.compiled.columns.clone()
+                self.portals.get_portal(name).ok()?.get_columns()
             }
             Action::Execute { name, .. } => self.statements.get_statement(name).ok()?.compiled.columns.clone(),
             _ => compiled.columns.clone(),
@@ -259,7 +283,7 @@ impl Session {
     }
 }
 
-fn build_changed_plan_error(subject: &str) -> SqlError {
+pub(super) fn build_changed_plan_error(subject: &str) -> SqlError {
     SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, format!("cached plan must not change {subject}"))
         .with_hint("Prepare the statement again.")
 }

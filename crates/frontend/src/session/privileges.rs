@@ -49,7 +49,8 @@ impl Session {
         let Some(catalog) = self.find_catalog().filter(|_| self.is_snapshot_catalog_outdated()).cloned() else {
             return Ok(());
         };
-        // A statement that does not compile reports that when it runs.
+        // A statement that does not compile reports that when it runs. One whose columns have changed may still run.
+        let prepared = &prepared.with_variable_columns();
         let compiled = match self.run_computation(|session| session.resolve_plan(prepared, &catalog)).await? {
             Err(error) if error.state == SqlState::QUERY_CANCELED => return Err(error),
             result => result.ok(),

@@ -29,6 +29,7 @@ use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};
 use crate::subscribe::{
     SubscribedQuery, Subscription, SubscriptionRequest, check_no_added_column, check_position, check_resume_time,
+    only_adds_result_columns,
 };
 use crate::threads::{MAX_SESSION_THREAD_WORK_BYTES, move_task};
 
@@ -124,7 +125,7 @@ impl Session {
     /// Starts the query or the subscription of `prepared`, which may be inside `COPY TO` or `DECLARE`.
     pub(super) async fn open_rows(&mut self, prepared: &Prepared, parameters: &Row) -> SqlResult<RowSource> {
         let source = prepared.compiled.get_row_source();
-        let mut rows = RowSource::new(source.columns.clone(), VecDeque::new(), CommandTag::Counted("SELECT"));
+        let mut rows = RowSource::new(None, VecDeque::new(), CommandTag::Counted("SELECT"));
         match &source.action {
             Action::Subscribe(plan) => {
                 rows.subscription = Some(self.start_subscription(prepared, plan, parameters).await?)
@@ -140,6 +141,7 @@ impl Session {
                 rows.memory = MemoryReservation::reserve_rows(&rows.rows)?;
             }
         }
+        rows.columns = prepared.get_latest_columns().unwrap_or_default();
         Ok(rows)
     }
 
@@ -227,17 +229,22 @@ impl Session {
         };
         let earlier = Arc::new(current.remove_later_columns(&source.definitions, timestamp));
         earlier.check_definitions(&source.definitions, timestamp)?;
-        match (self.resolve_plan(prepared, &earlier), &source.action) {
-            (Err(error), _) if error.state == SqlState::UNDEFINED_COLUMN => return Err(refusal),
-            (Err(error), _) if error.state == SqlState::QUERY_CANCELED => return Err(error),
-            // The client has been told of the result columns that `*` has now. A later one has its default until it is added.
-            (Err(_), _) => {}
-            (Ok(_), Action::Subscribe(_)) => {
-                check_no_added_column(source, earlier.list_column_counts(source.definitions.keys().copied()), current)?;
+        let convert_error =
+            |error: SqlError| if error.state == SqlState::QUERY_CANCELED { error } else { refusal.clone() };
+        if let Action::Subscribe(plan) = &source.action {
+            let earlier_plan = self.resolve_plan(&prepared.with_variable_columns(), &earlier).map_err(convert_error)?;
+            let earlier_plan = earlier_plan.get_row_source();
+            let column_counts = earlier.list_column_counts(source.definitions.column_counts.keys().copied());
+            if earlier_plan.columns == source.columns {
+                return check_no_added_column(source, column_counts, current).map(|()| current.clone());
             }
-            (Ok(_), _) => return Ok(earlier),
+            // A subscriber that resumes across `ADD COLUMN` needs the new column's values, which arrive as updates.
+            if !plan.with_snapshot && only_adds_result_columns(source, earlier_plan, column_counts, current) {
+                return Ok(current.clone());
+            }
         }
-        Ok(current.clone())
+        self.resolve_plan(prepared, &earlier).map_err(convert_error)?;
+        Ok(earlier)
     }
 
     async fn start_subscription(

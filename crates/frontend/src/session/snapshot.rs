@@ -169,7 +169,7 @@ impl Session {
         is_final: bool,
     ) -> SqlResult<StatementSnapshot> {
         if !plans.clone().any(Compiled::needs_timestamp) {
-            // Such queries neither pin a time nor raise the floor, so a driver's catalog lookups cost no staleness.
+            // Such queries pin no time, and raise the floor only to the DDL that they observe.
             let catalog = match self.find_catalog() {
                 Some(catalog) => catalog.clone(),
                 None if plans.clone().all(Compiled::is_constant) => {
@@ -177,6 +177,11 @@ impl Session {
                 }
                 None => Box::pin(self.ask_oracle()).await?.catalog,
             };
+            if self.transaction.snapshot.is_none() && self.transaction.pending_ddl.is_none() {
+                for plan in plans.filter(|plan| !plan.is_constant()) {
+                    self.timeline.raise_floor(catalog.get_definition_timestamp(&plan.definitions));
+                }
+            }
             let timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
             return Ok(StatementSnapshot { timestamp, catalog });
         }

@@ -54,7 +54,7 @@ impl Session {
     ) -> SqlResult<Option<RowSource>> {
         self.check_writable(mutation.get_command())?;
         let result = self.execute_write(prepared, parameters, CopyData::default(), position).await?;
-        let columns = prepared.compiled.columns.clone();
+        let columns = prepared.get_latest_columns();
         if columns.is_none() {
             self.connection.output.write_tagged_completion(tag, result.row_count);
             return Ok(None);

@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
-use tidemark_expr::{Mfp, RelationExpr};
-use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
+use tidemark_expr::{RelationExpr, ScalarExpr};
+use tidemark_repr::{CollectionId, Column, Row, SqlError, SqlResult, SqlState};
 use tidemark_sql::BindContext;
+use tidemark_sql::optimizer::optimize;
 
 use crate::statement::{Action, Compiled, Parsed};
 
@@ -24,7 +25,7 @@ pub struct SubscribedQuery {
 impl SubscribedQuery {
     /// `compiled` is the plan of `parsed` for `context` and `catalog`.
     pub fn new(parsed: Arc<Parsed>, context: Arc<BindContext>, compiled: Arc<Compiled>, catalog: &Catalog) -> Self {
-        let tables = compiled.get_row_source().definitions.keys().copied();
+        let tables = compiled.get_row_source().definitions.column_counts.keys().copied();
         Self { column_counts: catalog.list_column_counts(tables).collect(), parsed, context, compiled }
     }
 
@@ -61,7 +62,9 @@ pub fn check_no_added_column(
     };
     for (id, column_count) in column_counts {
         // The optimizer removes a column that only the `*` of a subquery includes.
-        if compiled.definitions.get(&id) > Some(&column_count) && reads_later_column(&plan.relation, id, column_count) {
+        if compiled.definitions.column_counts.get(&id) > Some(&column_count)
+            && reads_later_column(&plan.relation, id, column_count, catalog)
+        {
             let table = &catalog.require_item(id)?.name;
             let message = format!("a column that was added to {table} changes the result of the subscription");
             return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a snapshot."));
@@ -70,27 +73,59 @@ pub fn check_no_added_column(
     Ok(())
 }
 
-/// Returns whether `plan` can depend on a column of `table` beyond its first `column_count`.
-fn reads_later_column(plan: &RelationExpr, table: CollectionId, column_count: usize) -> bool {
-    match fuse_scan(plan) {
-        Some((collection, mfp)) => collection == table && mfp.list_input_columns().last() >= Some(&column_count),
-        None => plan.list_inputs().into_iter().any(|input| reads_later_column(input, table, column_count)),
+/// Returns whether the subscription `compiled`, a plan for `catalog`, has the rows of `earlier_plan` with further columns.
+/// `column_counts` are those of the tables in `earlier_plan`.
+pub fn only_adds_result_columns(
+    compiled: &Compiled,
+    earlier_plan: &Compiled,
+    column_counts: impl IntoIterator<Item = (CollectionId, usize)>,
+    catalog: &Catalog,
+) -> bool {
+    let (Action::Subscribe(plan), Some(columns), Some(earlier_columns)) =
+        (&compiled.action, &compiled.columns, &earlier_plan.columns)
+    else {
+        return false;
+    };
+    let column_counts = Vec::from_iter(column_counts);
+    let are_unchanged = |indexes: Vec<usize>| {
+        let projected = plan.relation.clone().project(indexes);
+        column_counts.iter().all(|&(id, column_count)| !reads_later_column(&projected, id, column_count, catalog))
+    };
+    let envelope_column_count = columns.len() - plan.relation.get_arity();
+    let (columns, mut indexes) = (&columns[envelope_column_count..], Vec::new());
+    let mut expected_columns = &earlier_columns[envelope_column_count..];
+    for (index, column) in columns.iter().enumerate() {
+        // An added column can have the name and the type of another table's.
+        let count_equal = |list: &[Column]| list.iter().filter(|other| *other == column).count();
+        if expected_columns.first() == Some(column)
+            && (count_equal(&columns[index..]) == count_equal(expected_columns) || are_unchanged(vec![index]))
+        {
+            indexes.push(index);
+            expected_columns = &expected_columns[1..];
+        }
     }
+    expected_columns.is_empty() && are_unchanged(indexes)
 }
 
-/// Returns the collection of `plan` and the transformation of its rows, if it only maps, filters and projects one.
-fn fuse_scan(plan: &RelationExpr) -> Option<(CollectionId, Mfp)> {
-    match plan {
-        RelationExpr::Get { collection, arity, .. } => Some((*collection, Mfp::new(*arity))),
-        RelationExpr::Map { input, expressions } => {
-            fuse_scan(input).map(|(id, mfp)| (id, mfp.map(expressions.clone())))
+/// Returns whether `plan` can depend on a column of `table` beyond its first `column_count`. Those columns are replaced
+/// with a parameter that no statement has, which the optimizer removes if nothing needs it.
+fn reads_later_column(plan: &RelationExpr, table: CollectionId, column_count: usize, catalog: &Catalog) -> bool {
+    const MARKER: ScalarExpr = ScalarExpr::Parameter(usize::MAX);
+    let mut marked = plan.clone();
+    marked.visit_mut(&mut |operator| {
+        if let RelationExpr::Get { collection, arity, .. } = *operator
+            && collection == table
+            && arity > column_count
+        {
+            let earlier = RelationExpr::Get { collection, arity: column_count, padding: Row::EMPTY };
+            *operator = earlier.map(vec![MARKER; arity - column_count]);
         }
-        RelationExpr::Filter { input, predicates } => {
-            fuse_scan(input).map(|(id, mfp)| (id, mfp.filter(predicates.clone())))
+    });
+    let mut has_marker = false;
+    optimize(marked, catalog).visit(&mut |operator| {
+        for scalar in operator.list_scalars() {
+            scalar.visit(&mut |operand| has_marker |= *operand == MARKER);
         }
-        RelationExpr::Project { input, columns } => {
-            fuse_scan(input).map(|(id, mfp)| (id, mfp.project(columns.clone())))
-        }
-        _ => None,
-    }
+    });
+    has_marker
 }

@@ -28,7 +28,7 @@ use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{SnapshotHold, SubscriptionHold};
 
 pub use self::copy::{EncodingCache, SubscriptionEncoder};
-pub use self::definition::{SubscribedQuery, check_no_added_column};
+pub use self::definition::{SubscribedQuery, check_no_added_column, only_adds_result_columns};
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
 use self::input::InputStream;

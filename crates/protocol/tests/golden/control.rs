@@ -70,6 +70,7 @@ fn list_metadata_changes() -> Vec<MetadataChange> {
         lane: Some(Lane::First),
         has_stored_identity: true,
         lost_cut: Some(3),
+        process_id_range: Some(4),
     };
     let log = LogDescriptor {
         replicas: vec![NODE],

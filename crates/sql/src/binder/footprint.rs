@@ -35,6 +35,8 @@ pub(super) struct CatalogReader<'a> {
     /// The names that were looked up, or `None` once anything else was read.
     names: RefCell<Option<BTreeSet<ObjectName>>>,
     privileges: RefCell<RequiredPrivileges>,
+    /// The names that precede a found item in the search path.
+    skipped_names: RefCell<BTreeSet<QualifiedName>>,
     /// While DDL is bound, the facts that its commit must check.
     conditions: RefCell<Option<BTreeSet<CatalogCondition>>>,
     /// Inside a stored definition, the relations that take precedence over the search path.
@@ -48,6 +50,7 @@ impl<'a> CatalogReader<'a> {
             context,
             names: RefCell::new(Some(BTreeSet::new())),
             privileges: RefCell::default(),
+            skipped_names: RefCell::default(),
             conditions: RefCell::default(),
             inputs: &[],
         }
@@ -142,8 +145,21 @@ impl<'a> CatalogReader<'a> {
         }
         match self.find_input(name) {
             Some(input) => self.search_relation(&ObjectName::from(&input.name)),
-            None => self.search_relation(name),
+            None => self.search_relation(name).inspect(|relation| self.record_skipped_names(name, *relation)),
         }
+    }
+
+    /// The result depends only on the context and on `found`, so it holds wherever the footprint does.
+    fn record_skipped_names(&self, name: &ObjectName, found: Relation<'_>) {
+        if let (None, Relation::Item(item)) = (&name.schema, found) {
+            let schemas = self.context.list_schema_names().take_while(|schema| *schema != item.name.schema);
+            let names = schemas.map(|schema| QualifiedName { schema: schema.to_owned(), item: name.name.clone() });
+            self.skipped_names.borrow_mut().extend(names);
+        }
+    }
+
+    pub(super) fn list_skipped_names(&self) -> BTreeSet<QualifiedName> {
+        self.skipped_names.borrow().clone()
     }
 
     fn search_relation(&self, name: &ObjectName) -> Option<Relation<'a>> {

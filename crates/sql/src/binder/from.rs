@@ -85,7 +85,7 @@ impl Binder<'_> {
             }
             Relation::System(relation) => {
                 let name = ObjectName { schema: Some(relation.schema.to_owned()), name: name.name.clone() };
-                self.stored.system_relations.insert(name.clone());
+                self.stored.record_system_use(relation, name.clone());
                 let (node, columns) = self.build_leaf(relation.build_plan(), &relation.columns, relation.get_key());
                 Ok((node, self.build_input_scope(ScopeRelation { name, columns, primary_key: None }, alias)?))
             }

@@ -111,7 +111,7 @@ impl Binder<'_> {
         let footprint =
             if matches!(plan, Plan::Ddl(_) | Plan::Explain(_)) { None } else { self.catalog.build_footprint() };
         let (dependencies, privileges) = (self.dependencies.clone(), self.catalog.list_privileges());
-        let definitions = self.stored.used_definitions.clone();
+        let definitions = self.list_used_definitions();
         Ok(BoundStatement { plan, parameter_types, columns, dependencies, privileges, definitions, footprint })
     }
 

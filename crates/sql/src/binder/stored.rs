@@ -20,6 +20,7 @@ use crate::ast::{Alias, Expr, ObjectName};
 use crate::definition::{find_literal_time_zone, has_local_time, list_distant_zones, select_nearest_zone};
 use crate::logical::ColumnId;
 use crate::parser::{Mentions, parse_expression, parse_query};
+use crate::system::SystemRelation;
 
 /// The part of a binder's state that concerns stored definitions.
 #[derive(Default)]
@@ -40,7 +41,7 @@ pub(super) struct StoredState {
     pub widened_inputs: BTreeSet<QualifiedName>,
     /// The columns that are newer than their table, each with that table and its index there.
     dated_columns: BTreeMap<ColumnId, (CollectionId, usize)>,
-    pub used_definitions: UsedDefinitions,
+    used_definitions: UsedDefinitions,
     /// Whether the plan has the object identifier of a schema as a constant. No dependency records that schema.
     pub has_schema_oid: bool,
     /// Whether a record can have a field of type `timestamptz`, or of its array.
@@ -73,8 +74,17 @@ impl StoredState {
         self.dated_columns.extend(dated_indexes.map(|index| (columns[index].id, (item.id, index))));
     }
 
+    /// Records that the statement reads the system `relation`, whose qualified name is `name`.
+    pub fn record_system_use(&mut self, relation: &SystemRelation, name: ObjectName) {
+        self.system_relations.insert(name);
+        match relation.name {
+            "pg_namespace" => self.used_definitions.reads_schemas = true,
+            _ => self.used_definitions.reads_all_objects |= relation.is_derived_from_catalog(),
+        }
+    }
+
     fn record_definition(&mut self, id: CollectionId, column_count: usize) {
-        let recorded_count = self.used_definitions.entry(id).or_default();
+        let recorded_count = self.used_definitions.column_counts.entry(id).or_default();
         *recorded_count = column_count.max(*recorded_count);
     }
 }
@@ -100,10 +110,19 @@ impl Binder<'_> {
         self.stored.has_instant_field |= nested.stored.has_instant_field;
         self.stored.views = nested.stored.views;
         self.stored.widened_inputs.extend(nested.stored.widened_inputs);
-        for (id, column_count) in nested.stored.used_definitions {
+        self.stored.used_definitions.reads_schemas |= nested.stored.used_definitions.reads_schemas;
+        self.stored.used_definitions.reads_all_objects |= nested.stored.used_definitions.reads_all_objects;
+        for (id, column_count) in nested.stored.used_definitions.column_counts {
             self.stored.record_definition(id, column_count);
         }
         result
+    }
+
+    /// Returns the parts of the catalog that the statement has used so far.
+    pub(super) fn list_used_definitions(&self) -> UsedDefinitions {
+        let used = self.stored.used_definitions.clone();
+        let reads_schemas = used.reads_schemas || self.reads_search_path || self.stored.has_schema_oid;
+        UsedDefinitions { skipped_names: self.catalog.list_skipped_names(), reads_schemas, ..used }
     }
 
     /// Returns the scope of an item or a system `relation`. Unqualified names cannot refer to its added columns.

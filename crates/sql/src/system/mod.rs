@@ -76,6 +76,12 @@ impl SystemRelation {
         RelationExpr::System { name: format!("{}.{}", self.schema, self.name), arity: self.columns.len() }
     }
 
+    /// Returns whether DDL determines the rows. Those of the other relations are constant or describe running nodes.
+    pub fn is_derived_from_catalog(&self) -> bool {
+        let has_name = |definition: &Definition| definition.name.split_once('.') == Some((self.schema, self.name));
+        self.build_rows.is_some() && !static_catalog::DEFINITIONS.iter().any(has_name)
+    }
+
     pub fn get_key(&self) -> Option<&'static [usize]> {
         (self.columns[0].name == "oid").then_some(&[0])
     }

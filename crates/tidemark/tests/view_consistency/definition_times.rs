@@ -54,7 +54,7 @@ async fn as_of_refuses_only_the_queries_that_name_a_later_column() {
     assert_eq!(query_error(&client, &format!("{named} AS OF {before}")).await.0, "72000");
     assert_eq!(query_rows(&client, &format!("{named} AS OF {after}")).await, ["1"]);
     for (sql, expected_before, expected_after) in [
-        ("SELECT * FROM parcels", "1|g", "1|g"),
+        ("SELECT * FROM parcels", "1", "1|g"),
         ("SELECT count(*) FROM units WHERE EXISTS (SELECT * FROM parcels)", "1", "1"),
         ("SELECT count(*) FROM parcels NATURAL JOIN units", "1", "0"),
         ("SELECT * FROM documents", r#"{"id":1}"#, r#"{"id":1,"unit":"g"}"#),

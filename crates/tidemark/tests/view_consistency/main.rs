@@ -4,9 +4,11 @@ mod changed_plans;
 #[path = "../common/mod.rs"]
 mod common;
 mod definition_times;
+mod historical_catalogs;
 mod lagging_views;
 mod own_writes;
 mod restored_deployments;
+mod result_columns;
 mod rollback;
 mod subscriptions;
 mod temporal_filters;

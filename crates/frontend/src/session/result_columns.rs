@@ -1,0 +1,65 @@
+//! Statements that run with other result columns than their first plan has.
+//!
+//! `*` can expand differently in a retry, after a wait, and at an `AS OF` time. That is invisible to a client that has not
+//! received the `RowDescription` of the execution. The message then ends the unsent output, where it is replaced.
+
+use std::sync::Arc;
+
+use tidemark_repr::{Column, SqlResult};
+
+use super::Session;
+use super::execute::Position;
+use super::portal::Portal;
+use super::prepare::build_changed_plan_error;
+use crate::protocol::{Formats, Output};
+use crate::statement::Action;
+
+impl Session {
+    /// Returns whether the client takes the columns of `portal` from a description of this execution.
+    pub(super) fn has_own_description(&self, portal: &Portal, position: Position) -> bool {
+        // As in PostgreSQL, DDL makes a named statement fail. With `AS OF`, preparing it again would not help.
+        let has_as_of = match &portal.prepared.compiled.action {
+            Action::Select(select) => select.as_of.is_some(),
+            Action::Subscribe(plan) => plan.as_of.is_some(),
+            _ => false,
+        };
+        (!portal.has_named_statement || has_as_of)
+            && (position != Position::Extended || self.portals.is_last_described(portal))
+            && portal.formats.is_uniform()
+    }
+
+    /// Returns whether `portal`, which starts now, may return other columns than its first plan.
+    pub(super) fn may_change_columns(&self, portal: &Portal, position: Position) -> bool {
+        let compiled = &portal.prepared.compiled;
+        match &compiled.columns {
+            Some(columns) => {
+                self.has_own_description(portal, position)
+                    && self.find_unsent_description(columns, &portal.formats).is_some()
+            }
+            None => matches!(compiled.action, Action::Declare { .. } | Action::CopyTo { .. }),
+        }
+    }
+
+    /// Makes the output describe the `actual` columns instead of the `described` ones.
+    pub(super) fn replace_description(
+        &mut self,
+        described: &Arc<[Column]>,
+        actual: &Arc<[Column]>,
+        formats: &Formats,
+    ) -> SqlResult<()> {
+        if Arc::ptr_eq(described, actual) || described == actual {
+            return Ok(());
+        }
+        let offset = self.find_unsent_description(described, formats);
+        self.connection.output.split_off(offset.ok_or_else(|| build_changed_plan_error("result type"))?);
+        self.connection.output.write_row_description(actual, formats);
+        Ok(())
+    }
+
+    /// Returns the offset of the last unsent message, if that is the description of `columns`.
+    fn find_unsent_description(&self, columns: &[Column], formats: &Formats) -> Option<usize> {
+        let mut description = Output::default();
+        description.write_row_description(columns, formats);
+        self.connection.output.as_bytes().strip_suffix(description.as_bytes()).map(<[u8]>::len)
+    }
+}

@@ -1,0 +1,102 @@
+//! No read mixes the rows of its timestamp with a later catalog.
+
+use crate::common::{query_error, query_rows, wait_until_rows};
+use crate::{commit_write, start_with_statements};
+
+#[tokio::test]
+async fn a_wildcard_has_the_columns_of_its_timestamp() {
+    let schema = "CREATE TABLE crates (id int) WITH (RETAIN HISTORY FOR '1h');
+        CREATE TABLE bays (bay text) WITH (RETAIN HISTORY FOR '1h'); INSERT INTO bays VALUES ('north')";
+    let (_cluster, client) = start_with_statements(&[schema]).await;
+    let before = commit_write(&client, "INSERT INTO crates VALUES (4)").await;
+    let migration = "ALTER TABLE crates ADD bay text DEFAULT 'south'; ALTER TABLE crates ADD weight int;
+        INSERT INTO crates VALUES (5)";
+    let after = commit_write(&client, migration).await;
+    let join = "SELECT * FROM crates NATURAL JOIN bays";
+    let query = format!("{join} AS OF {before}");
+    for sql in [
+        query.clone(),
+        format!("BEGIN; DECLARE rows CURSOR FOR {query}; FETCH ALL rows; COMMIT"),
+        format!("PREPARE earlier AS {query}; EXECUTE earlier"),
+    ] {
+        assert_eq!(query_rows(&client, &sql).await, ["4|north"], "{sql}");
+    }
+    // This driver describes a statement before it runs.
+    assert_eq!(client.query(&query, &[]).await.unwrap_err().code().unwrap().code(), "72000");
+
+    let times = format!("AS OF {before} UP TO {}", after + 1);
+    let changes = [format!("{before}|1|4|north"), format!("{after}|1|5|north")];
+    assert_eq!(query_rows(&client, &format!("SUBSCRIBE ({join}) {times}")).await, changes);
+    assert_eq!(query_rows(&client, &format!("SUBSCRIBE ({join}) WITH (SNAPSHOT = false) {times}")).await, changes[1..]);
+    let widened = format!("SUBSCRIBE (SELECT * FROM crates, bays) WITH (SNAPSHOT = false) {times}");
+    assert_eq!(query_rows(&client, &widened).await, [format!("{after}|1|5|south|NULL|north")]);
+}
+
+#[tokio::test]
+async fn as_of_refuses_only_the_names_and_system_relations_that_have_changed() {
+    let schema = "CREATE SCHEMA staging; SET search_path = staging, public;
+        CREATE TABLE public.crates (id int) WITH (RETAIN HISTORY FOR '1h'); CREATE VIEW staging.crates AS SELECT 9 AS id;
+        CREATE VIEW public.role_names AS SELECT rolname FROM pg_roles; CREATE VIEW public.listed AS TABLE public.crates";
+    let (_cluster, client) = start_with_statements(&[schema]).await;
+    let before = commit_write(&client, "INSERT INTO public.crates VALUES (4)").await;
+    let changed = [
+        "TABLE crates",
+        "SELECT current_schema()",
+        "SELECT count(*) FROM pg_namespace",
+        "SELECT count(*) FROM information_schema.tables, public.crates",
+        "SELECT count(*) FROM role_names",
+    ];
+    for sql in changed {
+        assert_eq!(query_rows(&client, &format!("{sql} AS OF {before}")).await.len(), 1, "{sql}");
+    }
+    let after = commit_write(&client, "DROP SCHEMA staging CASCADE; CREATE ROLE packer").await;
+    for sql in changed {
+        assert_eq!(query_error(&client, &format!("{sql} AS OF {before}")).await.0, "72000", "{sql}");
+        assert_eq!(query_rows(&client, &format!("{sql} AS OF {after}")).await, query_rows(&client, sql).await);
+    }
+    for sql in ["TABLE public.crates", "TABLE listed", "SELECT typlen FROM pg_type WHERE oid = 23"] {
+        assert_eq!(query_rows(&client, &format!("{sql} AS OF {before}")).await, ["4"], "{sql}");
+    }
+
+    // These drops evict the record of the first.
+    for index in 0..260 {
+        let sql = format!("CREATE SCHEMA s{index}; CREATE VIEW s{index}.crates AS SELECT 1 AS id");
+        query_rows(&client, &sql).await;
+    }
+    query_rows(&client, &String::from_iter((0..260).map(|index| format!("DROP SCHEMA s{index} CASCADE;")))).await;
+    assert_eq!(query_error(&client, &format!("TABLE crates AS OF {before}")).await.0, "72000");
+    assert_eq!(
+        query_rows(&client, &format!("SET search_path = public, staging; TABLE crates AS OF {before}")).await,
+        ["4"]
+    );
+}
+
+#[tokio::test]
+async fn a_stale_read_sees_no_later_drop_and_no_later_system_row() {
+    let schema = "CREATE SCHEMA staging; CREATE TABLE staging.crates (id int); CREATE TABLE crates (id int);
+        CREATE TABLE ticks (id int); CREATE MATERIALIZED VIEW lagging AS
+            SELECT count(*) FROM ticks, generate_series(1, id) g WHERE md5(repeat('x', 100000) || g) < '8'";
+    let (cluster, writer) = start_with_statements(&[schema, "TABLE lagging"]).await;
+    let mut readers = Vec::new();
+    for case in [
+        ("SELECT * FROM crates, lagging", "57014"),
+        ("SELECT relname FROM pg_class, lagging", "57014"),
+        ("BEGIN; SELECT relname FROM pg_class; TABLE lagging", "57014"),
+        ("BEGIN; TABLE lagging; SELECT relname FROM pg_class", "72000"),
+    ] {
+        let reader = cluster.connect(0).await;
+        query_rows(&reader, "SET search_path = staging, public; SET transaction_isolation = serializable").await;
+        readers.push((reader, case));
+    }
+    // This row takes the view far longer than the test lasts.
+    query_rows(&writer, "INSERT INTO ticks VALUES (500000)").await;
+    wait_until_rows(&writer, "SELECT count(*) > 0 FROM tidemark.frontiers WHERE is_lagging", &["t"]).await;
+    query_rows(&writer, "DROP TABLE staging.crates").await;
+    for (reader, (sql, expected_state)) in readers {
+        assert_eq!(query_rows(&reader, "TABLE lagging").await, ["0"]);
+        if expected_state == "57014" {
+            query_rows(&reader, "SET statement_timeout = '300ms'").await;
+        }
+        assert_eq!(query_error(&reader, sql).await.0, expected_state, "{sql}");
+    }
+}
