@@ -53,6 +53,9 @@ so a driver's type lookup rarely does.
 
 A resume still has the current columns if they only add to each row, which the optimizer decides. The subscriber needs the updates that fill the column.
 
+A tester of the core found a fourth (`own_write_sees_half_migration.py`). After an own write, a stale transaction evaluated the definition of a materialized view
+that was newer than its timestamp, so no worker compared that with the view's since. The evaluation now gives 72000 itself.
+
 **What the stored data do not allow.** Earlier releases recorded no time for a drop or an added column.
 
 **Cost.** A field in the stored catalog and in the protocol. With drivers that describe a statement first, `SELECT * ... AS OF` before an `ADD COLUMN` must name its columns.

@@ -20,7 +20,7 @@ use tidemark_catalog::Catalog;
 use tidemark_expr::{Comparison, ScalarExpr};
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{CollectionId, Datum, Row, RowBatch, SqlError, SqlResult, planted};
+use tidemark_repr::{CollectionId, Datum, Row, RowBatch, SqlError, SqlResult, SqlState, planted};
 use tidemark_sql::optimizer::optimize;
 use tidemark_sql::optimizer::scalar::Constraint;
 use tokio::sync::OnceCell;
@@ -199,6 +199,15 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
     ) -> SqlResult<RowBatch> {
         let definition = find_definition(context.catalog, view)
             .ok_or_else(|| SqlError::internal(format!("collection {view} is not a materialized view")))?;
+        let item = context.catalog.require_item(view)?;
+        // No worker checks its since, and the definition can rely on rows that were written together with it.
+        if context.timestamp < item.created_at && !self.transaction.has_created(view) {
+            let message = format!(
+                "timestamp {} is not readable: {} was created at {}",
+                context.timestamp, item.name, item.created_at
+            );
+            return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message));
+        }
         let mode = if self.has_written_any(definition.list_collections()) {
             LoweringMode::DeterministicOwnWrites
         } else {

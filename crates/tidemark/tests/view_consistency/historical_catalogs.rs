@@ -72,7 +72,7 @@ async fn as_of_refuses_only_the_names_and_system_relations_that_have_changed() {
 }
 
 #[tokio::test]
-async fn a_stale_read_sees_no_later_drop_and_no_later_system_row() {
+async fn a_stale_read_sees_no_later_drop_system_row_or_view() {
     let schema = "CREATE SCHEMA staging; CREATE TABLE staging.crates (id int); CREATE TABLE crates (id int);
         CREATE TABLE ticks (id int); CREATE MATERIALIZED VIEW lagging AS
             SELECT count(*) FROM ticks, generate_series(1, id) g WHERE md5(repeat('x', 100000) || g) < '8'";
@@ -83,6 +83,7 @@ async fn a_stale_read_sees_no_later_drop_and_no_later_system_row() {
         ("SELECT relname FROM pg_class, lagging", "57014"),
         ("BEGIN; SELECT relname FROM pg_class; TABLE lagging", "57014"),
         ("BEGIN; TABLE lagging; SELECT relname FROM pg_class", "72000"),
+        ("BEGIN; TABLE lagging; INSERT INTO public.crates VALUES (1); TABLE totals", "72000"),
     ] {
         let reader = cluster.connect(0).await;
         query_rows(&reader, "SET search_path = staging, public; SET transaction_isolation = serializable").await;
@@ -91,7 +92,9 @@ async fn a_stale_read_sees_no_later_drop_and_no_later_system_row() {
     // This row takes the view far longer than the test lasts.
     query_rows(&writer, "INSERT INTO ticks VALUES (500000)").await;
     wait_until_rows(&writer, "SELECT count(*) > 0 FROM tidemark.frontiers WHERE is_lagging", &["t"]).await;
-    query_rows(&writer, "DROP TABLE staging.crates").await;
+    let migration = "DROP TABLE staging.crates; INSERT INTO crates VALUES (7);
+        CREATE MATERIALIZED VIEW totals AS SELECT sum(id) FROM crates";
+    query_rows(&writer, migration).await;
     for (reader, (sql, expected_state)) in readers {
         assert_eq!(query_rows(&reader, "TABLE lagging").await, ["0"]);
         if expected_state == "57014" {
