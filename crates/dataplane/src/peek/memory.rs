@@ -1,10 +1,9 @@
 //! Bounds the memory of a worker's running scans, and of the answers that wait for their connection.
 //!
-//! The size of a scan's result is unknown until it ends. A scan therefore takes a slot of the next size class whenever it
-//! outgrows its own, and pauses while there is none. All take the classes in the same order, so none waits for one
-//! that waits for it.
+//! The size of a scan's result is unknown until it ends. A scan therefore takes bytes from the budget of its size class as
+//! it grows. When the budget is used up it pauses, unless it gets one of the class's slots, which lets it grow to the end of
+//! the class. Only a later class can make the holder of a slot wait, so no scan waits for one that waits for it.
 
-use smallvec::SmallVec;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_runtime::timing::OPERATION_TIMEOUT;
 use tidemark_runtime::{Message, Sender};
@@ -13,43 +12,67 @@ use tokio::time::Instant;
 
 /// A scan or an answer of this size never waits.
 pub(super) const SMALL_SCAN_BYTES: usize = 128 << 10;
-/// Each class is a size, and the number of scans that may exceed it. The scans of a class take at most 256 MiB together,
-/// apart from the last, which the limit of one result bounds.
-const SIZE_CLASSES: [(usize, usize); 4] = [(SMALL_SCAN_BYTES, 128), (2 << 20, 16), (16 << 20, 4), (64 << 20, 2)];
+/// The size at which each class ends, and its budget. With its slots, a class adds at most 256 MiB to the scans of a worker,
+/// apart from the last, which the limit of one result bounds. Separate budgets keep large scans from delaying small ones.
+const SIZE_CLASSES: [(usize, usize); 4] =
+    [(2 << 20, 252 << 20), (16 << 20, 228 << 20), (64 << 20, 128 << 20), (usize::MAX, 64 << 20)];
+/// With a second slot, one slow scan does not stop a class whose budget is used up.
+const SLOTS_PER_CLASS: usize = 2;
+/// A scan takes this fraction of its size in advance, so that it seldom leaves its thread to take more.
+const GROWTH_DIVISOR: usize = 4;
 /// No request is read, and no large answer is queued, while the client leaves this much of its responses unread. With
 /// the largest answer it is less than the size at which the transport closes the connection.
 pub(super) const MAX_QUEUED_BYTES: usize = 64 << 20;
 
-/// The slots of a worker, by size class.
-pub(crate) struct ScanSlots([Semaphore; SIZE_CLASSES.len()]);
+struct SizeClass {
+    end_bytes: usize,
+    budget: Semaphore,
+    slots: Semaphore,
+}
+
+/// The budgets and slots of a worker.
+pub(crate) struct ScanSlots([SizeClass; SIZE_CLASSES.len()]);
 
 impl ScanSlots {
     pub fn new() -> Self {
-        Self(SIZE_CLASSES.map(|(_, slot_count)| Semaphore::new(slot_count)))
+        Self(SIZE_CLASSES.map(|(end_bytes, budget_bytes)| SizeClass {
+            end_bytes,
+            budget: Semaphore::new(budget_bytes),
+            slots: Semaphore::new(SLOTS_PER_CLASS),
+        }))
     }
 }
 
-/// The slots of one scan.
+/// The bytes and slots of one scan.
 pub(super) struct ScanPermit<'a> {
     slots: &'a ScanSlots,
-    permits: SmallVec<[SemaphorePermit<'a>; SIZE_CLASSES.len()]>,
+    admitted_bytes: usize,
+    permits: Vec<SemaphorePermit<'a>>,
 }
 
 impl<'a> ScanPermit<'a> {
     pub fn new(slots: &'a ScanSlots) -> Self {
-        Self { slots, permits: SmallVec::new() }
+        Self { slots, admitted_bytes: SMALL_SCAN_BYTES, permits: Vec::new() }
     }
 
     /// Waits until the scan may have `byte_count` bytes. Returns the size up to which it may then grow.
     pub async fn wait_for_bytes(&mut self, byte_count: usize) -> usize {
-        while let Some(&(limit_bytes, _)) = SIZE_CLASSES.get(self.permits.len()) {
-            if byte_count <= limit_bytes {
-                return limit_bytes;
+        for class in &self.slots.0 {
+            if self.admitted_bytes >= byte_count.min(class.end_bytes) {
+                continue;
             }
-            let permit = self.slots.0[self.permits.len()].acquire().await;
-            self.permits.push(permit.expect("the semaphore is never closed"));
+            let target_bytes = class.end_bytes.min(byte_count.saturating_add(byte_count / GROWTH_DIVISOR));
+            // No budget has as many bytes as the saturated value.
+            let added_bytes = u32::try_from(target_bytes - self.admitted_bytes).unwrap_or(u32::MAX);
+            let (permit, admitted_bytes) = tokio::select! {
+                biased;
+                permit = class.budget.acquire_many(added_bytes) => (permit, target_bytes),
+                permit = class.slots.acquire() => (permit, class.end_bytes),
+            };
+            self.permits.push(permit.expect("the semaphores are never closed"));
+            self.admitted_bytes = admitted_bytes;
         }
-        usize::MAX
+        self.admitted_bytes
     }
 }
 
@@ -72,5 +95,39 @@ impl AnswerQueue {
         *waiting_since = None;
         send_answer();
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn unfinished_scans_take_only_their_size_from_a_class() {
+        let slots = ScanSlots::new();
+        let mut permits = Vec::from_iter((0..60).map(|_| ScanPermit::new(&slots)));
+        for permit in &mut permits {
+            assert!(permit.wait_for_bytes(3 << 20).now_or_never() >= Some(3 << 20));
+        }
+    }
+
+    #[tokio::test]
+    async fn growing_scans_all_finish_within_the_budgets() {
+        let (slots, total_mib) = (ScanSlots::new(), Cell::new(0));
+        let run_scan = async |final_mib: usize| {
+            let mut permit = ScanPermit::new(&slots);
+            for size_mib in 1..=final_mib {
+                permit.wait_for_bytes(size_mib << 20).await;
+                total_mib.update(|total| total + 1);
+                assert!(total_mib.get() <= 1024);
+                tokio::task::yield_now().await;
+            }
+            total_mib.update(|total| total - final_mib);
+        };
+        futures::future::join_all((0..300).map(|index| run_scan(1 + index % 200))).await;
     }
 }
