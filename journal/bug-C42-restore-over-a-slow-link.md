@@ -1,11 +1,16 @@
 # C42: a restore always fails over a link of 10 Mbit/s
 
-**Open. Found by** the tester of operators' procedures.
+**Found by** the tester of operators' procedures.
 
-**How it shows.** Each run fails after 30 or 90 s, and the next starts from the first row. 20 Mbit/s passed.
+**How it showed.** Each run failed after 30 or 90 s, and the next started from the first row. 20 Mbit/s passed.
 
-**Cause,** by reading. The restore keeps 32 commits of 1 MiB in flight, and their lifetime of 10 s includes the time in the queue.
+**Cause.** The restore kept 32 commits of 1 MiB in flight, and their lifetime of 10 s includes the time in the queue.
 
-**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
+**Fix.** One window covers the commits of all partitions. It starts at one, grows with each commit that takes under 2 s, and shrinks with each slower one.
+A fixed smaller number would have moved the limit and slowed fast links.
 
-**Test.** An expected failure in `tests/known_issues`: `restore_fails_on_slow_link.py`.
+**Cost.** Five round trips until the window is 32. One commit must still arrive within its lifetime, which needs about 1 Mbit/s. The upload of
+retained history over a slow link is untested.
+
+**Test.** `commits_fill_a_link_without_exceeding_their_lifetime` in `backup/commit_window.rs`, on a simulated link. The tester's script, 45 MB over
+10 Mbit/s, passes in 41 s.

@@ -4,6 +4,7 @@
 //! `RETAIN HISTORY` keeps until then. A restore recomputes the current rows of views. Both commands act as nodes do, so
 //! they need the deployment's certificates and no SQL role.
 
+mod commit_window;
 mod create;
 mod format;
 mod history;

@@ -16,11 +16,12 @@ use tidemark_protocol::write::{CommitError, CommitRequest, PartitionWrites};
 use tidemark_repr::{PartitionId, RowBatch, Timestamp};
 use tidemark_runtime::{Frame, Network};
 
+use super::commit_window::CommitWindow;
 use super::format::{self, CATALOG_FILE, Manifest, RecordReader};
 use super::history;
 use crate::deployment::TargetOptions;
 
-/// The number of partitions that are loaded at once, and of transactions in flight for each.
+/// The number of partitions that are loaded at once, and the most transactions in flight for each.
 const CONCURRENT_PARTITION_COUNT: usize = 8;
 const CONCURRENT_COMMIT_COUNT: usize = 4;
 /// Upserts are idempotent, so a commit with an unknown outcome is repeated.
@@ -128,12 +129,15 @@ impl Restorer<'_> {
 
     async fn load_tables(&self) -> anyhow::Result<()> {
         let writes = WriteClient::new(self.network.clone(), self.control.clone());
+        let window = CommitWindow::new();
         let target = self.control.get_metadata().catalog.clone();
         let loads = format::list_table_partitions(self.source).map(async |(table, partition)| {
             let file = RecordReader::open(self.directory.join(format::format_partition_file(partition)))?;
             let restored = target.find_item(&table.name.schema, &table.name.item).context("a table was not created")?;
             let partition = PartitionId { collection: restored.id, ..partition };
-            load_partition(&writes, table, partition, file).await.with_context(|| format!("cannot load {}", table.name))
+            load_partition(&writes, &window, table, partition, file)
+                .await
+                .with_context(|| format!("cannot load {}", table.name))
         });
         stream::iter(loads).buffer_unordered(CONCURRENT_PARTITION_COUNT).try_collect().await
     }
@@ -153,6 +157,7 @@ fn verify_backup(directory: &Path) -> anyhow::Result<(Manifest, Catalog)> {
 
 async fn load_partition(
     writes: &WriteClient,
+    window: &CommitWindow,
     table: &Item,
     partition: PartitionId,
     mut file: RecordReader,
@@ -169,7 +174,7 @@ async fn load_partition(
             CatalogDependencies { relations: vec![partition.collection], is_restore: true, ..Default::default() };
         let request = CommitRequest { writes: vec![rows], dependencies, ..CommitRequest::default() };
         for attempt in 1.. {
-            match writes.commit(request.clone()).await {
+            match window.run_commit(writes.commit(request.clone())).await {
                 Err(error @ CommitError::Unknown(_)) => ensure!(attempt < MAX_COMMIT_ATTEMPTS, error),
                 result => return Ok(result.map(drop)?),
             }

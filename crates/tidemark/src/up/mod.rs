@@ -13,7 +13,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::metadata::{Metadata, Role};
 use tidemark_client::{ControlClient, ControlConfig};
-use tidemark_runtime::{Network, NetworkConfig, NodeCredentials, StopSignals};
+use tidemark_runtime::{Network, NetworkConfig, NodeCredentials, Service, StopSignals};
 use tokio::sync::SetOnce;
 
 use self::supervisor::Supervisor;
@@ -26,6 +26,8 @@ use crate::deployment::DEFAULT_DATA_DIRECTORY;
 use crate::files;
 
 const SLOW_START_NOTICE: Duration = Duration::from_secs(15);
+/// Short against the start of a process.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The options of `tidemark up`.
 #[derive(Clone, Debug, clap::Parser)]
@@ -206,12 +208,28 @@ async fn wait_for_nodes(
         has_log && nodes.iter().all(|node| metadata.find_node(&node.name).is_some())
     };
     control.watch_metadata().wait_for(is_complete).await?;
+    while !has_running_nodes(&network, &control.get_metadata(), &nodes).await {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
     for address in nodes.iter().filter_map(|node| node.sql_address.as_ref()) {
         while tokio::net::TcpStream::connect(address).await.is_err() {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
     Ok(())
+}
+
+/// Returns whether at least half of the `nodes` of each role answer at their registered addresses. After a restart,
+/// `metadata` also has the registrations of the previous run, and one node that cannot start must not stop the others.
+async fn has_running_nodes(network: &Network, metadata: &Metadata, nodes: &[NodeProcess]) -> bool {
+    for peers in nodes.chunk_by(|left, right| left.role == right.role) {
+        let registered = peers.iter().filter_map(|node| metadata.find_node(&node.name));
+        let probes = registered.map(|node| network.connect::<(), ()>(&node.address, Service::Health));
+        if 2 * futures::future::join_all(probes).await.iter().flatten().count() < peers.len() {
+            return false;
+        }
+    }
+    true
 }
 
 /// Runs a local cluster in the foreground.

@@ -1,6 +1,7 @@
 //! Properties of the `tidemark` command itself.
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use crate::common::{TestCluster, get_binary_path, query_rows, wait_until};
 
@@ -60,4 +61,21 @@ fn a_coordinator_refuses_a_minimum_timestamp_in_microseconds() {
     let mut command = Command::new(get_binary_path());
     command.args(flags.split(' ')).arg("--min-timestamp=1800000000000000").arg("--data-dir").arg(directory.path());
     crate::expect_failure(command.output().unwrap(), "32503680000000");
+}
+
+#[test]
+fn a_restart_of_a_local_cluster_fails_if_no_worker_of_a_role_starts() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_until_serving = |flags: &[&str]| {
+        let mut command = Command::new(get_binary_path());
+        command.args(["up", "--port=0", "--data-dir"]).arg(directory.path()).args(crate::SMALL_CLUSTER).args(flags);
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let is_serving = BufReader::new(child.stdout.as_mut().unwrap()).lines().next().is_some();
+        // SAFETY: `kill` has no memory preconditions.
+        unsafe { libc::kill(child.id() as i32, libc::SIGTERM) };
+        (is_serving, String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap())
+    };
+    assert!(run_until_serving(&[]).0);
+    let (is_serving, errors) = run_until_serving(&["--set=compute.threads=many"]);
+    assert!(!is_serving && errors.contains("cannot start") && errors.contains("--threads"), "{errors}");
 }
