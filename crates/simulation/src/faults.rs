@@ -14,6 +14,8 @@ const STEP_COUNTS: RangeInclusive<usize> = 2..=5;
 /// The kinds of faults in one schedule. With few of them, a kind repeats and overlaps itself.
 const KIND_COUNTS: RangeInclusive<usize> = 1..=6;
 const MAX_OVERLAPPING_FAULTS: usize = 3;
+/// Longer than the default history and the statement timeout of a run.
+const FAULT_FREE_DURATION: Duration = Duration::from_secs(6);
 
 /// Lists every kind of fault with each target to which it applies, in some topology.
 pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
@@ -74,8 +76,6 @@ fn can_overlap(topology: Topology, step: &Step, fault: Fault) -> bool {
 pub fn generate_schedule(topology: Topology) -> Vec<Step> {
     let (mut random, mut types) = (rand::rng(), list_fault_types());
     types.retain(|&(kind, target)| count_required_nodes(kind, target) <= count_nodes(topology, target));
-    // A log leader with a relay needs no link to the coordinator leader, so it is not replaced.
-    types.retain(|&(kind, _)| kind != CoordinatorPartition || topology.spare_count == 0);
     let kinds: BTreeSet<FaultKind> = types.iter().map(|(kind, _)| *kind).collect();
     let mut first_kinds = kinds.iter().copied().sample(&mut random, rand::random_range(KIND_COUNTS));
     // A burst tries the most interleavings per CPU second.
@@ -94,5 +94,8 @@ pub fn generate_schedule(topology: Topology) -> Vec<Step> {
         }
         step
     };
-    (0..rand::random_range(STEP_COUNTS)).map(generate_step).collect()
+    // Until the first fault, no error is excused.
+    let first_step = vec![Fault { kind: NoFault, target: Frontend, duration: FAULT_FREE_DURATION }];
+    let steps = (0..rand::random_range(STEP_COUNTS)).map(generate_step);
+    rand::random_bool(0.2).then_some(first_step).into_iter().chain(steps).collect()
 }

@@ -11,7 +11,7 @@ const MAX_SEED: u64 = 8;
 /// The longer schedules repeat one step for the sake of real processes. Here a further seed is cheaper.
 const MAX_STEP_COUNT: usize = 3;
 /// The bugs that cause a lasting outage. For all others, only a wrong answer counts as a detection.
-const OUTAGE_BUGS: [&str; 2] = ["unchecked-incarnation", "unreachable-leader-stays"];
+const OUTAGE_BUGS: [&str; 1] = ["unreachable-leader-stays"];
 
 /// Each of these disables the fix of a fault that a release had.
 const DISABLED_FIXES: [PlantedBug; 4] = [

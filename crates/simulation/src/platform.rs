@@ -74,6 +74,7 @@ fn run_command(arguments: Vec<String>, log_path: PathBuf, image: Arc<CurrentImag
 impl Platform for SimulatedPlatform {
     fn spawn_process(&self, spec: ProcessSpec) -> anyhow::Result<Arc<dyn Process>> {
         let ProcessSpec { name, ip, arguments, log_path } = spec;
+        disk::add_mount_point(log_path.with_extension(""));
         let id = self.process_count.fetch_add(1, Ordering::Relaxed);
         let image = Arc::new(CurrentImage::default());
         let shared = image.clone();

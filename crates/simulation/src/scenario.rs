@@ -14,14 +14,18 @@ use tidemark_runtime::simulation::{Config, Stalls};
 
 use crate::faults::generate_schedule;
 use crate::platform::SimulatedPlatform;
-use crate::regressions;
+use crate::regressions::{REGRESSIONS, Regression};
 
 /// A deployment of more than 64 nodes uses relays.
 const SPARE_WORKER_COUNT: usize = 60;
 /// Such a deployment costs several times the CPU time of a small one.
 const RELAY_PROBABILITY: f64 = 0.03;
-/// The disk space that logs leave free.
-const DISK_RESERVE_BYTES: u64 = 8 << 20;
+/// Little more than the 8 MiB that logs leave free. No history file is written to such a disk.
+const LOG_ONLY_DISK_BYTES: u64 = 12 << 20;
+/// Under this quota, history files leave 16 MiB free.
+const SMALL_QUOTA_BYTES: u64 = 16 << 20;
+/// Little more than that, so that logs and archives compete for the rest.
+const SMALL_DISK_BYTES: u64 = 26 << 20;
 
 /// Each role with a flag and its unusual values.
 const FLAG_CHOICES: &[(&str, &str, &[&str])] = &[
@@ -80,15 +84,30 @@ impl Scenario {
                 pause_factor: 10,
                 session_probability: 1.0,
                 retains_errors: false,
+                retains_stateless_views: false,
+                is_free_of_overload: true,
             },
             schedule,
         }
     }
 
+    fn for_regression(seed: u64, regression: &Regression) -> Self {
+        let defaults = Self::for_schedule(seed, regression.build_schedule());
+        let [network_delay, sync_delay, task_delay] = regression.stalls.map(build_stalls);
+        let (session_probability, pause_factor) = regression.load;
+        Self {
+            environment: Config { network_delay, sync_delay, task_delay, ..defaults.environment },
+            topology: regression.topology,
+            node_flags: regression.node_flags.iter().map(|&(role, flag)| (role, flag.into())).collect(),
+            workload: WorkloadOptions { session_probability, pause_factor, ..defaults.workload },
+            ..defaults
+        }
+    }
+
     /// Draws a scenario from the thread's generator.
     pub fn generate(seed: u64) -> Self {
-        if seed == regressions::REGRESSION_SEED {
-            return Self::for_schedule(seed, regressions::build_schedule());
+        if let Some(regression) = REGRESSIONS.get(seed as usize) {
+            return Self::for_regression(seed, regression);
         }
         let topology = Topology {
             coordinator_count: choose_value(&[1, 3, 3, 3, 5]),
@@ -105,7 +124,7 @@ impl Scenario {
             sync_delay: build_stalls(choose_value(&[(0.0, 0), (1.0, 1), (1.0, 10), (0.02, 100)])),
             task_delay: build_stalls(choose_value(&[(0.0, 0), (0.02, 1), (0.001, 30)])),
             // On a small disk, logs keep few entries, so a replica that was away needs a checkpoint.
-            free_disk_bytes: choose_value(&[DISK_RESERVE_BYTES + (1 << 20), 1 << 30]),
+            free_disk_bytes: choose_value(&[LOG_ONLY_DISK_BYTES, 1 << 30]),
         };
         let flags = FLAG_CHOICES.iter().filter(|_| rand::random_bool(0.25));
         let mut node_flags: Vec<_> =
@@ -130,12 +149,15 @@ impl Scenario {
             pause_factor,
             backlog_row_count,
             retains_errors: rand::random(),
+            retains_stateless_views: rand::random(),
             ..defaults.workload
         };
         let has_repartitioning = rand::random_bool(0.3);
         // Without disk space for archives, writes above the budget, drains and repartitionings wait, and a restore fails.
-        if needs_archives || has_repartitioning {
-            environment.free_disk_bytes = defaults.environment.free_disk_bytes;
+        if (needs_archives || has_repartitioning) && environment.free_disk_bytes == LOG_ONLY_DISK_BYTES {
+            environment.free_disk_bytes = SMALL_DISK_BYTES;
+            node_flags
+                .extend(["ingest", "compute"].map(|role| (role, format!("--history-quota-bytes={SMALL_QUOTA_BYTES}"))));
         }
         let schedule = if has_repartitioning { add_repartitioning(defaults.schedule) } else { defaults.schedule };
         Self { environment, topology, node_flags, exceeds_history_budget, workload, schedule }

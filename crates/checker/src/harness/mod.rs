@@ -144,6 +144,9 @@ impl Run {
             let excluded = if fault.kind == FaultKind::Repartition { &[] } else { nodes.as_slice() };
             let node = choose_node(&self.cluster, fault.target, excluded, &mut self.random).await?;
             nodes.push(node);
+            if !matches!(fault.kind, FaultKind::NoFault | FaultKind::Repartition | FaultKind::Restore) {
+                self.workload.record_fault();
+            }
             self.log_event(format_args!("{fault:?} on {}", self.cluster.topology.get_node_name(node)))?;
             let random = StdRng::from_rng(&mut self.random);
             let injector = Injector {

@@ -158,15 +158,21 @@ impl Relation {
     pub const FALLIBLE: [Self; 2] = [Self::Quotients, Self::EvenQuotients];
 
     /// The relations that retain their history for the whole run. No subscriber holds the inputs of the last one.
-    /// Each view has state, because a retained view without any cannot be partitioned.
-    pub const RETAINED: [Self; 6] = [
+    pub const RETAINED: [Self; 10] = [
         Self::Table(Table::Divisors),
         Self::Totals,
         Self::Leaders,
         Self::Quotients,
         Self::QuietTotals,
+        Self::QuietCopy,
+        Self::TotalsCopy,
+        Self::ActiveAlarms,
+        Self::EvenAlarms,
         Self::LargeTotals,
     ];
+
+    /// The materialized views that have only filters and projections. With retained history they are not split.
+    pub const STATELESS: [Self; 4] = [Self::QuietCopy, Self::TotalsCopy, Self::ActiveAlarms, Self::EvenAlarms];
 
     /// The relations that time alone changes.
     pub const TEMPORAL: [Self; 3] = [Self::ActiveAlarms, Self::EvenAlarms, Self::FilteredAlarms];

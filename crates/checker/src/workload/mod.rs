@@ -49,6 +49,8 @@ struct Recorder {
     started_at: Instant,
     is_stopping: AtomicBool,
     has_bulk_feed: AtomicBool,
+    /// Set until the first fault, if the cluster is free of overload.
+    expects_no_errors: AtomicBool,
     /// Suspends the sessions that write or run DDL.
     is_idle: AtomicBool,
     is_ddl_suspended: AtomicBool,
@@ -111,6 +113,7 @@ impl Workload {
             started_at: Instant::now(),
             is_stopping: AtomicBool::new(false),
             has_bulk_feed: AtomicBool::new(true),
+            expects_no_errors: AtomicBool::new(options.is_free_of_overload),
             is_idle: AtomicBool::new(false),
             is_ddl_suspended: AtomicBool::new(false),
             next_id: AtomicI64::new(1),
@@ -127,6 +130,32 @@ impl Workload {
     /// Returns the time on the history's clock.
     pub fn get_elapsed(&self) -> Duration {
         self.recorder.get_elapsed()
+    }
+
+    /// Accepts the documented errors of faults from now on.
+    pub fn record_fault(&self) {
+        self.recorder.expects_no_errors.store(false, Ordering::Relaxed);
+    }
+
+    /// Returns whether `relation` is a materialized view that can have several partitions.
+    pub fn can_split(&self, relation: Relation) -> bool {
+        let is_materialized = relation.get_definition().is_some() && relation != Relation::FilteredAlarms;
+        is_materialized && !(self.recorder.options.retains_stateless_views && Relation::STATELESS.contains(&relation))
+    }
+
+    /// Runs `queries` in one strict transaction, and adds their results to the history.
+    pub async fn record_reads(
+        &self,
+        connection: &Connection,
+        queries: impl Iterator<Item = Query>,
+    ) -> Result<(), Failure> {
+        let session = Session::new(self.recorder.activities.len(), 0, self.recorder.clone());
+        let mut snapshot = session.begin_snapshot(connection, "BEGIN READ ONLY", ReadMode::Strict).await?;
+        for query in queries {
+            reader::extend_snapshot(connection, &mut snapshot, query).await?;
+        }
+        session.record_snapshot(snapshot);
+        connection.execute_sql("COMMIT").await
     }
 
     /// Makes the feed that writes megabytes write single rows instead.

@@ -26,6 +26,10 @@ pub struct WorkloadOptions {
     pub session_probability: f64,
     /// Whether the view that fails at times retains its history. If so, its output always has one partition.
     pub retains_errors: bool,
+    /// Whether the [stateless](Relation::STATELESS) views retain their history.
+    pub retains_stateless_views: bool,
+    /// Whether the cluster is never overloaded, so that only a fault can excuse an error other than a conflict.
+    pub is_free_of_overload: bool,
 }
 
 impl WorkloadOptions {
@@ -42,6 +46,8 @@ impl WorkloadOptions {
             pause_factor: 1,
             session_probability: 1.0,
             retains_errors: true,
+            retains_stateless_views: false,
+            is_free_of_overload: false,
         }
     }
 
@@ -49,6 +55,7 @@ impl WorkloadOptions {
         Relation::RETAINED
             .into_iter()
             .filter(|relation| self.retains_errors || !Relation::FALLIBLE.contains(relation))
+            .filter(|relation| self.retains_stateless_views || !Relation::STATELESS.contains(relation))
             .collect()
     }
 

@@ -290,6 +290,7 @@ impl Session {
         let is_documented = ["08", "40", "53", "57", "58", "72000", Failure::NO_RESPONSE]
             .iter()
             .any(|prefix| failure.code.starts_with(prefix));
+        let reads_past_times = matches!(activity, Activity::HistoricalReader | Activity::CopySubscriber(_));
         if failure.code == UNDEFINED_TABLE {
             self.report_violation(Promise::Durability, format!("an acknowledged CREATE is not visible: {failure}"));
         } else if failure.code == Failure::MALFORMED {
@@ -299,10 +300,15 @@ impl Session {
         } else if failure.code == "72000" && matches!(failure.scope, Some(ReadScope::Autocommit | ReadScope::FirstRead))
         {
             self.report_violation(Promise::Availability, format!("a first statement was not retried after {failure}"));
+        } else if self.recorder.expects_no_errors.load(Ordering::Relaxed)
+            && failure.code != "40001"
+            && !(failure.code == "72000" && reads_past_times)
+        {
+            self.report_violation(Promise::Availability, format!("{activity:?} failed without a fault: {failure}"));
         }
         let Failure { mut code, message, scope } = failure;
         // Only `AS OF` reads ask for compacted times. For any other session this error shows a lost hold.
-        if code == "72000" && !matches!(activity, Activity::HistoricalReader | Activity::CopySubscriber(_)) {
+        if code == "72000" && !reads_past_times {
             code = format!("{} of {activity:?}", scope.map_or("72000 in other statements", ReadScope::get_count_name));
         }
         self.recorder.history.lock().errors.entry(code).or_insert((0, message)).0 += 1;

@@ -1,12 +1,13 @@
 //! Sessions that subscribe, and resume by the documented recipe.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::RngExt;
 
 use super::connection::{Connection, Failure};
 use super::session::Session;
-use crate::history::{Event, Promise, Subscription, SubscriptionError};
+use crate::history::{Event, Promise, ReadMode, Subscription, SubscriptionError};
 use crate::model::{DivisionByZero, Query, Relation, Timestamp};
 
 /// A subscribed collection keeps 60 s of history. The margin covers the lag of the last progress row.
@@ -15,6 +16,8 @@ const GUARANTEED_RESUME_AGE: Duration = Duration::from_secs(45);
 const SNAPSHOT_PROBABILITY: f64 = 0.1;
 /// Several times the duration of a failed interval.
 const MAX_RESUME_DELAY_MS: u64 = 600;
+/// Less than an election timeout, and more than the longest tick.
+const MIN_OUTAGE_MS: Timestamp = 100;
 
 /// The last progress row of a subscriber.
 #[derive(Clone, Copy, Debug)]
@@ -51,7 +54,9 @@ impl Session {
         self.recorder.history.lock().subscriptions.push(subscription);
         self.should_reconnect = true;
         // A temporal filter can change during an election. Only the times of progress rows avoid such gaps.
-        let may_be_in_gap = !uses_progress && Relation::TEMPORAL.contains(&relation);
+        let may_be_in_gap = !uses_progress
+            && Relation::TEMPORAL.contains(&relation)
+            && resumed_at.is_some_and(|progress| self.is_in_outage(progress - 1));
         match &result {
             Err(failure)
                 if may_be_in_gap && failure.code == "72000" && failure.message.contains("published nothing") => {}
@@ -74,6 +79,16 @@ impl Session {
             _ => {}
         }
         result
+    }
+
+    /// Returns whether there has been a fault, and no session has read at a cut close to `timestamp`.
+    fn is_in_outage(&self, timestamp: Timestamp) -> bool {
+        let history = self.recorder.history.lock();
+        let strict_reads = history.snapshots.iter().filter(|snapshot| snapshot.mode == ReadMode::Strict);
+        let cuts = strict_reads.map(|snapshot| snapshot.timestamp);
+        let previous_cut = cuts.clone().filter(|cut| *cut <= timestamp).max().unwrap_or(0);
+        let next_cut = cuts.filter(|cut| *cut >= timestamp).min().unwrap_or(Timestamp::MAX);
+        !self.recorder.expects_no_errors.load(Ordering::Relaxed) && next_cut - previous_cut >= MIN_OUTAGE_MS
     }
 
     async fn fetch_events(

@@ -72,7 +72,7 @@ pub fn remove_dir_all(path: impl AsRef<Path>) -> io::Result<()> {
 
 /// Returns the bytes that this process can still write to the file system of `directory`, if that reports a size.
 pub fn measure_free_bytes(directory: &Path) -> Option<u64> {
-    return_if_simulated!(Some(disk::measure_free_bytes()));
+    return_if_simulated!(Some(disk::measure_free_bytes(directory)));
     let status = rustix::fs::statvfs(directory).ok().filter(|status| status.f_blocks > 0)?;
     Some(status.f_bavail.saturating_mul(status.f_frsize))
 }

@@ -3,7 +3,7 @@
 //! A write to a file is durable after an fsync of that file, and a change of a file's name after one of its directory.
 //! Changes of directories' names are durable at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::TryLockError;
 use std::io::{self, ErrorKind, SeekFrom};
 use std::path::{Path, PathBuf};
@@ -14,11 +14,6 @@ use parking_lot::Mutex;
 use super::inode::Content;
 use super::{Process, block_on, get_config, record_event};
 use crate::fs::OpenOptions;
-
-/// The free space does not follow the files. At times it has room for the largest batch of a log, which could otherwise
-/// never be written to a small disk.
-const RELEASE_PROBABILITY: f64 = 0.1;
-const RELEASED_BYTES: u64 = 16 << 20;
 
 #[derive(Debug, Default)]
 struct Inode {
@@ -35,10 +30,11 @@ struct FileSystem {
     names: BTreeMap<PathBuf, Arc<Inode>>,
     /// The changes in each directory since its last fsync, in order.
     unsynced_changes: BTreeMap<PathBuf, Vec<NameChange>>,
+    mount_points: BTreeSet<PathBuf>,
 }
 
 static FILE_SYSTEM: Mutex<FileSystem> =
-    Mutex::new(FileSystem { names: BTreeMap::new(), unsynced_changes: BTreeMap::new() });
+    Mutex::new(FileSystem { names: BTreeMap::new(), unsynced_changes: BTreeMap::new(), mount_points: BTreeSet::new() });
 
 impl FileSystem {
     fn find_inode(&self, path: &Path) -> io::Result<Arc<Inode>> {
@@ -168,9 +164,20 @@ pub(crate) fn remove_dir_all(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-pub(crate) fn measure_free_bytes() -> u64 {
-    let released_bytes = if rand::random_bool(RELEASE_PROBABILITY) { RELEASED_BYTES } else { 0 };
-    if Process::get_current().is_disk_full() { 0 } else { get_config().free_disk_bytes + released_bytes }
+/// Makes `directory` a disk, whose files reduce the free space that it reports.
+pub fn add_mount_point(directory: PathBuf) {
+    FILE_SYSTEM.lock().mount_points.insert(directory);
+}
+
+pub(crate) fn measure_free_bytes(directory: &Path) -> u64 {
+    if Process::get_current().is_disk_full() {
+        return 0;
+    }
+    let file_system = FILE_SYSTEM.lock();
+    let mount_point = directory.ancestors().find(|path| file_system.mount_points.contains(*path));
+    let inodes = file_system.list_tree(mount_point.unwrap_or(directory)).into_iter();
+    let used_bytes: usize = inodes.map(|(_, inode)| inode.content.lock().get_bytes().len()).sum();
+    get_config().free_disk_bytes.saturating_sub(used_bytes as u64)
 }
 
 /// An open file or directory.

@@ -41,7 +41,7 @@ pub struct Config {
     pub sync_delay: Stalls,
     /// The wait of a task that is ready to run.
     pub task_delay: Stalls,
-    /// The free space of a disk that is not full.
+    /// The free space of a disk without files.
     pub free_disk_bytes: u64,
 }
 

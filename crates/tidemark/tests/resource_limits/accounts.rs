@@ -51,14 +51,14 @@ async fn the_accounts_explain_the_memory_of_workers_and_name_its_owners() {
 async fn workers_return_the_memory_of_deleted_rows() {
     let (cluster, client, workers) = start_loaded_cluster().await;
     for remainder in 0..10 {
-        query_rows(&client, &format!("DELETE FROM parcels WHERE id % 10 = {remainder} AND id % 100000 <> 0")).await;
+        query_rows(&client, &format!("DELETE FROM parcels WHERE id % 10 = {remainder} AND id % 1000 <> 0")).await;
     }
-    assert_eq!(query_integer(&client, "SELECT count(*) FROM docked").await, 10);
+    assert_eq!(query_integer(&client, "SELECT count(*) FROM docked").await, 1000);
     for worker in &workers {
         wait_until(async || {
             let heap_mib = read_heap_bytes(&cluster, worker) >> 20;
             // The logs may cache 32 MiB.
-            (heap_mib < 100).then_some(()).ok_or(format!("{worker} keeps {heap_mib} MiB for 10 rows"))
+            (heap_mib < 100).then_some(()).ok_or(format!("{worker} keeps {heap_mib} MiB for 1,000 rows"))
         })
         .await;
     }

@@ -185,7 +185,12 @@ impl Injector<'_> {
             }
             FaultKind::CoordinatorPartition => {
                 let peer = choose_node(cluster, Target::CoordinatorLeader, &[], &mut self.random).await?;
-                self.impair_links(&list_links(node, [peer]).concat(), Condition::Blocked).await?;
+                let links = list_links(node, [peer]).concat();
+                cluster.network.set_condition(&links, Some(Condition::Blocked));
+                // A log leader with a relay needs no link to the coordinator leader.
+                let result = self.wait_for_service(self.topology.spare_count == 0).await;
+                cluster.network.set_condition(&links, None);
+                result?;
             }
             FaultKind::FrontendPartition => {
                 let peer = self.random.random_range(self.topology.list_frontends());
@@ -288,7 +293,7 @@ impl Injector<'_> {
 
     async fn impair_links(&self, links: &[Link], condition: Condition) -> anyhow::Result<()> {
         self.cluster.network.set_condition(links, Some(condition));
-        let result = self.wait_until_replaced().await;
+        let result = self.wait_for_service(true).await;
         self.cluster.network.set_condition(links, None);
         result
     }
@@ -305,20 +310,22 @@ impl Injector<'_> {
             Ok(())
         };
         let (paused, replaced) =
-            tokio::join!(pause_repeatedly, self.wait_until_replaced().inspect(|_| is_done.set(true)));
+            tokio::join!(pause_repeatedly, self.wait_for_service(true).inspect(|_| is_done.set(true)));
         replaced.and(paused)
     }
 
-    /// Waits until each frontend has written each log, the node leads none, every session has succeeded since,
-    /// and the duration has passed.
-    async fn wait_until_replaced(&self) -> anyhow::Result<()> {
+    /// Waits until each frontend has written each log, the node leads none if it `must_be_replaced`, every session has
+    /// succeeded since, and the duration has passed.
+    async fn wait_for_service(&self, must_be_replaced: bool) -> anyhow::Result<()> {
         let started_at = Instant::now();
         // After earlier faults all writers can be on one frontend, and an idle one is no reason to move a leader.
         for index in 0..self.topology.list_frontends().len() {
             self.workload.write_every_log(index).await.with_context(|| format!("frontend-{index} cannot write"))?;
         }
         ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "writing every log took {:?}", started_at.elapsed());
-        while !self.cluster.query_nodes(0, LEADERS_SQL).await.is_ok_and(|leaders| !leaders.contains(&self.node)) {
+        while must_be_replaced
+            && !self.cluster.query_nodes(0, LEADERS_SQL).await.is_ok_and(|leaders| !leaders.contains(&self.node))
+        {
             ensure!(
                 started_at.elapsed() < RECOVERY_TIMEOUT,
                 "{} still leads a log",

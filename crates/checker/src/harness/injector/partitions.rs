@@ -16,9 +16,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 impl Injector<'_> {
     /// Gives every view another number of partitions, and waits until all have switched. They keep it in later steps.
     pub(super) async fn repartition_views(&mut self) -> anyhow::Result<()> {
-        let views = Relation::list_relations().filter(|view| view.get_definition().is_some());
+        let views = Relation::list_relations().filter(|view| self.workload.can_split(*view));
         let mut counts = Vec::new();
-        for name in views.filter(|view| *view != Relation::FilteredAlarms).map(Relation::get_name) {
+        for name in views.map(Relation::get_name) {
             let sql = format!("SELECT partitions FROM tidemark.view_statistics WHERE name = '{name}'");
             let old_count = self.query_until(&sql, |_| true).await?;
             let new_count = (1..=MAX_PARTITION_COUNT).filter(|count| *count != old_count).choose(&mut self.random);

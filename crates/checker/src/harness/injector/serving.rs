@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
 use super::Injector;
@@ -67,9 +67,8 @@ impl Injector<'_> {
         let Ok(connection) = self.workload.connect(self.topology.frontend_count - 1, RECOVERY_TIMEOUT).await else {
             return;
         };
-        let run_lookup =
-            async |bucket| connection.execute_sql(&Query::for_bucket(Relation::Totals, bucket).format_sql()).await;
+        let queries = (0..BUCKET_COUNT).map(|bucket| Query::for_bucket(Relation::Totals, bucket));
         // The caller checks whether they have arrived.
-        join_all((0..BUCKET_COUNT).map(run_lookup)).await;
+        self.workload.record_reads(&connection, queries).await.ok();
     }
 }
