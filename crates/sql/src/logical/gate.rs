@@ -1,11 +1,11 @@
 //! Joins whose right input raises no error while no left row needs it.
 //!
 //! A *gate* is a relation without columns, which has one row while some left row does. Each operator of the right input
-//! that can fail reads its inputs through a semi join with the gate. A barrier keeps its expressions above that join, so
+//! that can fail reads its leaves through a semi join with the gate. A barrier keeps its expressions above that join, so
 //! they no longer run on the workers. That cost is why a one-shot query has gates only after it has failed. A dataflow
 //! cannot run again, so it has them from the start, and the optimizer narrows them to the rows that fail.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use tidemark_expr::{JoinKind, LocalId, RelationExpr, ScalarExpr};
 
@@ -57,14 +57,8 @@ pub(super) fn add_gate(
     domain: Option<LocalId>,
 ) -> bool {
     let RelationExpr::BinaryJoin { left, right, keys, residual, .. } = join else { return false };
-    right.visit_mut(&mut |operator| {
-        if operator.list_scalars().into_iter().any(can_fail) {
-            operator.list_inputs_mut().into_iter().for_each(|input| read_through_gate(input, gate_id, domain));
-        }
-    });
-    if keys.iter().any(|key| can_fail(&key.right)) {
-        read_through_gate(right, gate_id, domain);
-    }
+    let has_fallible_key = keys.iter().any(|key| can_fail(&key.right));
+    GatePlacement { gate_id, can_fail, domain, bindings: HashMap::new() }.gate_plan(right, has_fallible_key);
     if !reads_binding(right, gate_id) {
         return false;
     }
@@ -84,14 +78,45 @@ fn reads_binding(plan: &RelationExpr, id: LocalId) -> bool {
         || plan.list_inputs().into_iter().any(|input| reads_binding(input, id))
 }
 
-fn read_through_gate(plan: &mut RelationExpr, gate_id: LocalId, domain: Option<LocalId>) {
-    match plan {
-        // The filter above a product has its join keys, which a barrier in between would turn into a nested loop.
-        RelationExpr::Join { inputs, .. } => {
-            inputs.iter_mut().for_each(|input| read_through_gate(input, gate_id, domain))
+/// Places one gate at the leaves below the operators that can fail. Any higher, its barrier would separate a partial
+/// function from the filter or the join that guards it.
+struct GatePlacement {
+    gate_id: LocalId,
+    can_fail: fn(&ScalarExpr) -> bool,
+    domain: Option<LocalId>,
+    /// For each binding inside the subquery, whether a reader needs it to be empty.
+    bindings: HashMap<LocalId, bool>,
+}
+
+impl GatePlacement {
+    /// `must_be_empty` says that `plan` must have no rows while the gate is closed.
+    fn gate_plan(&mut self, plan: &mut RelationExpr, must_be_empty: bool) {
+        // The filter above a product moves to its inputs, of which only one is the domain.
+        let must_be_empty = must_be_empty
+            && (matches!(plan, RelationExpr::Join { .. })
+                || !self.domain.is_some_and(|domain| reads_binding(plan, domain)));
+        let inheriting_input_count = match plan {
+            RelationExpr::Let { id, value, body } => {
+                self.bindings.insert(*id, false);
+                self.gate_plan(body, must_be_empty);
+                return self.gate_plan(value, self.bindings[id]);
+            }
+            RelationExpr::LocalGet { id, .. } if let Some(is_required) = self.bindings.get_mut(id) => {
+                return *is_required |= must_be_empty;
+            }
+            // These can have rows without any input.
+            RelationExpr::Reduce { group_key, .. } if group_key.is_empty() => 0,
+            RelationExpr::Recursive { .. } => 0,
+            RelationExpr::BinaryJoin { kind: JoinKind::Semi | JoinKind::Anti, .. } => 1,
+            _ => plan.list_inputs().len(),
+        };
+        let can_fail = plan.list_scalars().into_iter().any(self.can_fail);
+        for (index, input) in plan.list_inputs_mut().into_iter().enumerate() {
+            self.gate_plan(input, can_fail || (must_be_empty && index < inheriting_input_count));
         }
-        _ if domain.is_some_and(|domain| reads_binding(plan, domain)) => {}
-        _ => *plan = join_gate(plan.take(), gate_id).add_barrier(),
+        if must_be_empty && inheriting_input_count == 0 {
+            *plan = join_gate(plan.take(), self.gate_id).add_barrier();
+        }
     }
 }
 

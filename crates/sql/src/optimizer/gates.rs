@@ -2,8 +2,9 @@
 //!
 //! A semi join stores its left input, so a gate would keep a copy of every row of its subquery. But the result of a
 //! subquery is irrelevant while its gate is closed, so a row that raises no error can bypass the gate.
+//! This pass removes the gates from the leaves, and adds narrow ones directly below the expressions that can fail.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tidemark_expr::{JoinKind, LocalId, RelationExpr, ScalarExpr, TableFunction};
 
@@ -14,70 +15,32 @@ use crate::logical::gate::{is_gate, join_gate};
 /// Each checked expression is copied through every map below it. With more of them, a gate keeps all rows.
 const MAX_CHECK_COUNT: usize = 256;
 
-/// How the consumers of a plan can fail for its rows while a gate is closed.
-#[derive(Clone)]
-enum Failures {
-    /// The plan is not in the scope of a gate.
-    Ungated,
-    /// The plan is the join of a gated subquery with its outer query, or above that join.
-    AboveJoin,
-    /// Only by evaluating one of these expressions.
-    Checks(Vec<ScalarExpr>),
-    Unknown,
-}
+type GateSet = BTreeSet<LocalId>;
 
-impl Failures {
-    /// Rewrites each check for an input. `rewrite` returns `None` if it cannot.
-    fn rewrite_checks(self, rewrite: impl FnMut(ScalarExpr) -> Option<ScalarExpr>) -> Self {
-        match self {
-            Self::Checks(checks) => {
-                checks.into_iter().map(rewrite).collect::<Option<_>>().map_or(Self::Unknown, Self::Checks)
-            }
-            other => other,
+/// The expressions by which the consumer of a plan can fail for one of its rows, or `None` if they are unknown.
+type Checks = Option<Vec<ScalarExpr>>;
+
+/// Returns the checks for the input of `plan` at `input_index`, including the `inherited` ones on the output of `plan`.
+fn derive_input_checks(plan: &RelationExpr, input_index: usize, inherited: Checks) -> Checks {
+    let mut checks = inherited.filter(|checks| checks.len() <= MAX_CHECK_COUNT)?;
+    let scalars = match plan {
+        RelationExpr::BinaryJoin { residual, .. } if residual.iter().any(ScalarExpr::can_fail) => return None,
+        RelationExpr::BinaryJoin { keys, .. } => keys.iter().map(|key| [&key.left, &key.right][input_index]).collect(),
+        RelationExpr::FlatMap { function, .. } if !matches!(function, TableFunction::Unnest) => return None,
+        RelationExpr::Reduce { aggregates, .. }
+            if aggregates.iter().any(|call| call.function.kind.rejects_null_key()) =>
+        {
+            return None;
         }
-    }
-
-    fn add_checks<'a>(self, expressions: impl IntoIterator<Item = &'a ScalarExpr>) -> Self {
-        let Self::Checks(mut checks) = self else { return self };
-        expressions.into_iter().for_each(|expression| collect_checks(expression, &mut checks));
-        if checks.len() > MAX_CHECK_COUNT { Self::Unknown } else { Self::Checks(checks) }
-    }
-
-    fn discard_checks_if(self, condition: bool) -> Self {
-        if condition && matches!(self, Self::Checks(_)) { Self::Unknown } else { self }
-    }
-
-    /// Returns the failures for the input of `plan` at `input_index`, given those of `plan`.
-    fn derive_for_input(self, plan: &RelationExpr, input_index: usize) -> Self {
-        let inherited = match plan {
-            RelationExpr::Project { columns, .. } => {
-                self.rewrite_checks(|check| Some(remap_columns(check, |column| columns[column])))
-            }
-            RelationExpr::Map { input, expressions } => {
-                let arity = input.get_arity();
-                return self
-                    .add_checks(expressions)
-                    .rewrite_checks(|check| inline_expressions(&check, arity, expressions));
-            }
-            RelationExpr::Let { .. } if input_index == 1 => self,
-            RelationExpr::Filter { .. } | RelationExpr::Union { .. } => self,
-            RelationExpr::BinaryJoin { keys, residual, .. } => {
-                let inherited = match self {
-                    Self::AboveJoin => Self::Checks(Vec::new()),
-                    other => other.add_checks(residual).rewrite_checks(|_| None),
-                };
-                return inherited.add_checks(keys.iter().map(|key| [&key.left, &key.right][input_index]));
-            }
-            RelationExpr::FlatMap { function, .. } => {
-                self.rewrite_checks(|_| None).discard_checks_if(!matches!(function, TableFunction::Unnest))
-            }
-            RelationExpr::Reduce { aggregates, .. } => self
-                .rewrite_checks(|_| None)
-                .discard_checks_if(aggregates.iter().any(|aggregate| aggregate.function.kind.rejects_null_key())),
-            _ => self.rewrite_checks(|_| None),
-        };
-        inherited.add_checks(plan.list_scalars())
-    }
+        _ => plan.list_scalars(),
+    };
+    scalars.into_iter().for_each(|scalar| collect_checks(scalar, &mut checks));
+    let rewrite_check = |check| match plan {
+        RelationExpr::Project { columns, .. } => Some(remap_columns(check, |column| columns[column])),
+        RelationExpr::Map { input, expressions } => inline_expressions(&check, input.get_arity(), expressions),
+        _ => Some(check),
+    };
+    checks.into_iter().map(rewrite_check).collect()
 }
 
 /// Appends the largest parts of `expression` that can fail and do not read `mz_now()`, which has no value in a dataflow.
@@ -106,62 +69,68 @@ pub(super) fn find_gates(plan: &RelationExpr) -> HashSet<LocalId> {
 /// Makes the rows that cannot fail bypass the `gates` of the optimized `plan`.
 pub(super) fn narrow_gates(plan: &mut RelationExpr, gates: &HashSet<LocalId>) {
     let next_id = crate::logical::gate::find_unused_id(plan);
-    Narrowing { gates, next_id }.narrow_plan(plan, Failures::Ungated, Vec::new());
+    let mut narrowing = Narrowing { gates, binding_gates: HashMap::new(), next_id };
+    narrowing.narrow_plan(plan, Some(Vec::new()), None);
 }
 
 struct Narrowing<'a> {
     gates: &'a HashSet<LocalId>,
+    /// The result of [`Self::narrow_plan`] for the value of each binding.
+    binding_gates: HashMap<LocalId, GateSet>,
     next_id: u32,
 }
 
 impl Narrowing<'_> {
-    /// Returns the gate that the root of `plan` reads.
-    fn find_root_gate(&self, plan: &RelationExpr) -> Option<LocalId> {
-        let RelationExpr::BinaryJoin { kind: JoinKind::Semi, right, .. } = plan else { return None };
-        let RelationExpr::LocalGet { id, .. } = **right else { return None };
-        self.gates.contains(&id).then_some(id)
+    /// Returns the gates of which each, while it was closed, left the original `plan` without rows.
+    ///
+    /// With a `root_gate`, the topmost join of `plan` is that of this gate's subquery with its outer query.
+    fn narrow_plan(&mut self, plan: &mut RelationExpr, checks: Checks, root_gate: Option<LocalId>) -> GateSet {
+        if matches!(plan, RelationExpr::Map { .. } | RelationExpr::Filter { .. } | RelationExpr::Project { .. }) {
+            let checks = derive_input_checks(plan, 0, checks);
+            return self.narrow_plan(plan.list_inputs_mut().swap_remove(0), checks, root_gate);
+        }
+        let mut gates = GateSet::new();
+        while let RelationExpr::BinaryJoin { kind: JoinKind::Semi, left, right, .. } = plan
+            && let RelationExpr::LocalGet { id, .. } = **right
+            && self.gates.contains(&id)
+        {
+            gates.insert(id);
+            *plan = left.take();
+        }
+        gates.extend(self.narrow_inputs(plan, root_gate));
+        *plan = self.attach_gates(plan.take(), checks, &gates);
+        gates
     }
 
-    /// Returns whether only maps, filters and projections are between `plan` and a gate.
-    fn reaches_gate(&self, plan: &RelationExpr) -> bool {
+    /// Like [`Self::narrow_plan`], but adds no gate above `plan`.
+    fn narrow_inputs(&mut self, plan: &mut RelationExpr, root_gate: Option<LocalId>) -> GateSet {
+        if let RelationExpr::Let { id, value, body } = plan {
+            let value_gates = self.narrow_plan(value, Some(Vec::new()), None);
+            self.binding_gates.insert(*id, value_gates);
+            let mut gates = self.narrow_plan(body, Some(Vec::new()), self.gates.get(id).copied());
+            gates.remove(id);
+            return gates;
+        }
+        let input_checks: Vec<_> =
+            (0..plan.list_inputs().len()).map(|index| derive_input_checks(plan, index, Some(Vec::new()))).collect();
+        let inputs = plan.list_inputs_mut().into_iter().zip(input_checks);
+        let mut input_gates: Vec<_> = inputs.map(|(input, checks)| self.narrow_plan(input, checks, None)).collect();
         match plan {
-            RelationExpr::Map { input, .. }
-            | RelationExpr::Filter { input, .. }
-            | RelationExpr::Project { input, .. } => self.reaches_gate(input),
-            _ => self.find_root_gate(plan).is_some(),
+            RelationExpr::LocalGet { id, .. } => self.binding_gates.get(id).cloned().unwrap_or_default(),
+            RelationExpr::Reduce { group_key, .. } if group_key.is_empty() => GateSet::new(),
+            RelationExpr::BinaryJoin { kind: JoinKind::Inner | JoinKind::Semi, .. } => {
+                input_gates.into_iter().flatten().filter(|gate| Some(*gate) != root_gate).collect()
+            }
+            RelationExpr::BinaryJoin { kind: JoinKind::Left | JoinKind::Anti, .. } => input_gates.swap_remove(0),
+            _ => input_gates.into_iter().reduce(|common, gates| &common & &gates).unwrap_or_default(),
         }
     }
 
-    /// `moved_gates` were removed above `plan`, and are merged into the gate that it reaches.
-    fn narrow_plan(&mut self, plan: &mut RelationExpr, mut failures: Failures, mut moved_gates: Vec<LocalId>) {
-        if let Some(gate) = self.find_root_gate(plan) {
-            *plan = plan.list_inputs_mut().swap_remove(0).take();
-            if !moved_gates.contains(&gate) {
-                moved_gates.push(gate);
-            }
-            if self.reaches_gate(plan) {
-                return self.narrow_plan(plan, failures, moved_gates);
-            }
-            self.narrow_plan(plan, Failures::Checks(Vec::new()), Vec::new());
-            *plan = self.attach_gates(plan.take(), failures, moved_gates);
-            return;
-        }
-        let binds_gate = matches!(plan, RelationExpr::Let { id, .. } if self.gates.contains(id));
-        let mut input_failures = Vec::new();
-        for index in 0..plan.list_inputs().len() {
-            if binds_gate && index == 1 && matches!(failures, Failures::Ungated) {
-                failures = Failures::AboveJoin;
-            }
-            input_failures.push(failures.clone().derive_for_input(plan, index));
-        }
-        for (input, failures) in plan.list_inputs_mut().into_iter().zip(input_failures) {
-            self.narrow_plan(input, failures, std::mem::take(&mut moved_gates));
-        }
-    }
-
-    /// Returns the rows of `input`, but those that can cause one of `failures` only while all `gates` are open.
-    fn attach_gates(&mut self, input: RelationExpr, failures: Failures, gates: Vec<LocalId>) -> RelationExpr {
-        let Failures::Checks(checks) = failures else { return gates.into_iter().fold(input, join_gate) };
+    /// Returns the rows of `input`, but those that can fail one of `checks` only while all `gates` are open.
+    fn attach_gates(&mut self, input: RelationExpr, checks: Checks, gates: &GateSet) -> RelationExpr {
+        let Some(checks) = checks.filter(|_| !gates.is_empty()) else {
+            return gates.iter().copied().fold(input, join_gate);
+        };
         if checks.is_empty() {
             return input;
         }
@@ -172,7 +141,7 @@ impl Narrowing<'_> {
         let id = LocalId(self.next_id);
         self.next_id += 1;
         let rows = RelationExpr::LocalGet { id, arity: input.get_arity() };
-        let failing_rows = gates.into_iter().fold(rows.clone().filter(vec![is_failing.clone()]), join_gate);
+        let failing_rows = gates.iter().copied().fold(rows.clone().filter(vec![is_failing.clone()]), join_gate);
         let inputs = vec![rows.filter(vec![ScalarExpr::new_not(is_failing)]), failing_rows];
         RelationExpr::Let { id, value: Box::new(input), body: Box::new(RelationExpr::Union { inputs }) }
     }

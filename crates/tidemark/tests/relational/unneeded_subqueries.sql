@@ -17,6 +17,10 @@ SELECT id, (SELECT max(id + 1) FROM crates WHERE mass > (SELECT min(mass / piece
 SELECT id, CASE WHEN stops > 5 THEN (SELECT sum(mass * 3) FROM crates) END FROM trips;
 WITH ratios AS (SELECT mass / pieces r FROM crates) SELECT (SELECT min(r) FROM ratios), (SELECT max(r) FROM ratios) FROM trips;
 SELECT count(share) FROM shares;
+SELECT id, (SELECT sum(r) FROM (SELECT mass / pieces r, pieces FROM crates) s WHERE abs(pieces) > 0) FROM trips;
+SELECT id, (SELECT sum(n + 1) FROM (SELECT code::int n, pieces FROM crates) s JOIN crates c ON c.id = s.pieces WHERE c.trip + 1 > 0) FROM trips;
+SELECT id, (SELECT sum(n + 1) FILTER (WHERE pieces > 0) FROM (SELECT code::int n, pieces FROM crates) s) FROM trips;
+SELECT id, (SELECT sum(r) FROM (SELECT mass / pieces r, pieces FROM crates UNION ALL SELECT 1, 1) s WHERE abs(pieces) > 0) FROM trips;
 SELECT id FROM crates WHERE 2 < 1 AND 7 % 0 > id;
 SELECT id FROM crates WHERE (2 < 1 AND id = 7 % 0) OR id = 3;
 SELECT a.id FROM crates a JOIN crates b ON a.trip = b.id WHERE 2 < 1 AND b.mass / b.pieces > 1;
