@@ -19,6 +19,11 @@ pub(crate) enum Expr {
         relation: Option<ObjectName>,
         name: String,
     },
+    /// The column of `relation` at `index`, whose name can be ambiguous. Only the expansion of a whole row has it.
+    RowField {
+        relation: ObjectName,
+        index: usize,
+    },
     /// `*` or `relation.*`.
     Wildcard(Option<ObjectName>),
     Prefix {

@@ -6,7 +6,7 @@ use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
 use super::scope::{Clause, Frame};
 use super::{Binder, Typed, list_types};
-use crate::ast::FunctionCall;
+use crate::ast::{Expr, FunctionCall};
 use crate::logical::ColumnSet;
 
 impl Binder<'_> {
@@ -86,7 +86,10 @@ impl Binder<'_> {
         let is_ordered = resolution.function.kind.is_order_sensitive();
         for item in &call.order_by {
             let key = self.bind_expression(&item.expression)?.expression;
-            if call.is_distinct && !values.iter().any(|value| value.expression == key) {
+            if call.is_distinct
+                && !matches!(item.expression, Expr::RowField { .. })
+                && !values.iter().any(|value| value.expression == key)
+            {
                 let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
                 return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
             }

@@ -1,6 +1,8 @@
 //! Scalar expressions.
 
-use tidemark_expr::{CastContext, Function, Resolution, ScalarExpr, find_common_type, resolve_operator};
+use tidemark_expr::{
+    CastContext, Comparison, ContextValue, Function, Resolution, ScalarExpr, find_common_type, resolve_operator,
+};
 use tidemark_repr::work::try_retain_constant;
 use tidemark_repr::{Arena, Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState};
 
@@ -25,6 +27,7 @@ impl Binder<'_> {
             Expr::Parameter(index) => self.bind_parameter(*index),
             Expr::Default => Err(build_syntax_error("DEFAULT is not allowed in this context")),
             Expr::Column { relation, name } => self.resolve_column(relation.as_ref(), name),
+            Expr::RowField { relation, index } => self.bind_row_field(relation, *index),
             Expr::Wildcard(_) => Err(SqlError::unsupported("a whole-row reference inside an expression")),
             Expr::Prefix { operator, operand } => self.bind_operator(operator, &[operand]),
             Expr::Binary { operator, left, right } => self.bind_binary(operator, left, right),
@@ -111,6 +114,12 @@ impl Binder<'_> {
 
     pub(super) fn apply_operator(&mut self, operator: &str, operands: Vec<Typed>) -> SqlResult<Typed> {
         let (operator, mut operands) = self.apply_name_collation(operator, operands)?;
+        if let [left, right] = &mut operands[..]
+            && Comparison::from_symbol(operator).is_some()
+        {
+            mark_shifted_clock(left, right.scalar_type);
+            mark_shifted_clock(right, left.scalar_type);
+        }
         let types = list_types(&operands);
         self.record_types.check_operands(&types)?;
         let resolution =
@@ -392,6 +401,23 @@ impl Binder<'_> {
         // A record is stored like an array, so a subscript reads its field.
         let array = Typed::new(record, fields[index].scalar_type.to_array()?);
         self.apply_operator("[]", vec![array, Typed::new(ScalarExpr::new_literal(index as i64 + 1), ScalarType::Int4)])
+    }
+}
+
+/// Makes `value` comparable with a date or a timestamp of `other_type` if it is `mz_now()` plus or minus integers.
+fn mark_shifted_clock(value: &mut Typed, other_type: ScalarType) {
+    use ScalarType::{Date, Int8, MzTimestamp, Timestamp, TimestampTz};
+    let mut operand = &value.expression;
+    while let ScalarExpr::Call { function: Function::Builtin(builtin), arguments } = operand
+        && let ("+" | "-", [left, _]) = (builtin.get_name(), &arguments[..])
+    {
+        operand = left;
+    }
+    if matches!(
+        (operand, value.scalar_type, other_type),
+        (ScalarExpr::Context(ContextValue::MzNow), Int8, Date | Timestamp | TimestampTz)
+    ) {
+        value.scalar_type = MzTimestamp;
     }
 }
 

@@ -279,16 +279,23 @@ impl Binder<'_> {
                 .filter_map(|side| side.expression.as_column())
                 .for_each(|id| self.stored.record_column_use(id));
             condition.conjuncts.push(self.apply_operator("=", sides.clone())?.expression);
+            let types = super::list_types(&sides);
             let (mut sides, scalar_type) = self.unify_types("JOIN/USING", sides)?;
+            // PostgreSQL prefers the side that needs no cast, which shows if the values are `1` and `1.00`.
+            let prefers_right = operator == JoinOperator::Inner
+                && types[0] != scalar_type
+                && types[1] == scalar_type
+                && !super::has_one_representation(scalar_type);
+            let right_value = prefers_right.then(|| sides[1].clone());
             let value = match operator {
                 JoinOperator::Inner | JoinOperator::Left => sides.swap_remove(0),
                 JoinOperator::Right => sides.swap_remove(1),
                 JoinOperator::Full => ScalarExpr::Coalesce(sides),
             };
-            let id = value.as_column().unwrap_or_else(|| {
+            let id = value.as_column().filter(|_| !prefers_right).unwrap_or_else(|| {
                 let id = self.allocate_column(true);
                 self.merged_columns.insert(id, value.clone());
-                condition.merged.push((id, value));
+                condition.merged.push((id, right_value.unwrap_or(value)));
                 id
             });
             merged_columns.push(ScopeColumn { name: name.clone(), id, scalar_type });

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_catalog::RowOrder;
-use tidemark_expr::{AggregateExpr, ScalarExpr};
+use tidemark_expr::{AggregateExpr, ColumnOrder, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
 use super::scope::{Scope, Step, attach_steps};
@@ -113,6 +113,7 @@ impl Binder<'_> {
         sets: &[ColumnSet],
     ) -> SqlResult<Node> {
         let frame = self.get_frame();
+        let source_columns = ColumnSet::from_iter(input.list_columns());
         let mut input = attach_steps(input, std::mem::take(&mut frame.input_steps));
         let (mut aggregates, calls) =
             (std::mem::take(&mut frame.aggregates), std::mem::take(&mut frame.grouping_calls));
@@ -121,7 +122,11 @@ impl Binder<'_> {
         if !collecting.is_empty() {
             let has_sort_keys = collecting.iter().all(|call| !call.get_sort_keys().is_empty());
             let order = self.derive_order(&mut input, has_sort_keys);
-            collecting.into_iter().for_each(|call| call.extend_order(&order.columns));
+            let tie_breakers = list_shared_tie_breakers(&collecting, &source_columns);
+            for call in collecting {
+                let tie_breakers = if call.get_sort_keys().is_empty() { &[][..] } else { &tie_breakers };
+                call.extend_order(&[&order.columns, tie_breakers].concat());
+            }
         }
         if sets.len() > 1 {
             input = input.map(self.extract_volatile_scalars(&mut keys, &mut aggregates));
@@ -182,6 +187,24 @@ impl Binder<'_> {
     }
 }
 
+/// Returns the columns by which all sorted `calls` must break ties, so that their elements correspond.
+///
+/// The optimizer aligns the calls whose sort keys are the same expressions. But two parameters, or two subqueries, which
+/// are not among `source_columns`, can have the same value too.
+fn list_shared_tie_breakers(calls: &[&mut AggregateExpr], source_columns: &ColumnSet) -> Vec<ColumnOrder> {
+    let is_opaque = |node: &ScalarExpr| {
+        matches!(node, ScalarExpr::Parameter(_)) || node.as_column().is_some_and(|id| !source_columns.contains(&id))
+    };
+    let sorted_calls = || calls.iter().filter(|call| !call.get_sort_keys().is_empty());
+    if sorted_calls().count() < 2
+        || !sorted_calls().flat_map(|call| call.get_sort_keys()).any(|key| key.contains(is_opaque))
+    {
+        return Vec::new();
+    }
+    let columns = sorted_calls().flat_map(|call| call.list_scalars()).flat_map(ScalarExpr::list_columns);
+    columns.map(ColumnOrder::new_ascending).collect()
+}
+
 /// Returns the value of `GROUPING(arguments)` in `set`: a bit for each argument that the set omits.
 fn compute_grouping_mask(
     arguments: &[ScalarExpr],
@@ -208,6 +231,7 @@ pub(super) struct Grouping<'a> {
     pub keys: Vec<(ColumnId, ScalarExpr)>,
     /// The keys if there are several grouping sets, so that any key can be NULL in the output.
     pub set_keys: &'a [SetKey],
+    pub sets: &'a [ColumnSet],
     pub merged_columns: &'a BTreeMap<ColumnId, ScalarExpr>,
 }
 
@@ -281,9 +305,12 @@ impl Grouping<'_> {
         scalars.into_iter().try_for_each(|scalar| self.rewrite(scalar))
     }
 
-    /// Adds the ungrouped column `id` to the keys if the primary key of its table is grouped.
+    /// Adds the ungrouped column `id` to the keys if the primary key of its table is grouped in every set.
     fn add_dependent_column(&mut self, id: ColumnId) -> SqlResult<()> {
-        let is_grouped = |id: &ColumnId| !self.has_sets() && self.keys.iter().any(|(key, _)| key == id);
+        let is_grouped = |id: &ColumnId| match self.has_sets() {
+            true => self.sets.iter().all(|set| set.contains(id)),
+            false => self.keys.iter().any(|(key, _)| key == id),
+        };
         let owner = self.scope.relations.iter().find_map(|relation| {
             relation.columns.iter().find(|column| column.id == id).map(|column| (relation, column))
         });

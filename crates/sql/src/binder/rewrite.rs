@@ -3,7 +3,7 @@
 use tidemark_repr::{ScalarType, SqlError, SqlResult};
 
 use super::{Binder, Typed};
-use crate::ast::{Expr, FunctionCall, ObjectName, WindowSpec};
+use crate::ast::{Expr, FunctionCall, ObjectName, OrderItem, WindowSpec};
 
 /// Functions that convert their only argument to JSON, which may be a whole row. Each has the function that converts
 /// the row's columns, and the function that takes the result.
@@ -53,13 +53,26 @@ impl Binder<'_> {
         if relation.columns.iter().any(|column| self.columns[column.id].is_null_extended) {
             return Err(SqlError::unsupported("a whole-row reference to the nullable side of an outer join"));
         }
-        let members = relation.columns.iter().flat_map(|column| {
+        let build_field = |index| Expr::RowField { relation: name.clone(), index };
+        let members = relation.columns.iter().enumerate().flat_map(|(index, column)| {
             // The row of a table or a view has the field names of its type, whatever the alias calls its columns.
             let field_name = self.catalog_names.get(&(name.name.clone(), column.id)).unwrap_or(&column.name);
-            [Expr::String(field_name.clone()), Expr::Column { relation: Some(name.clone()), name: column.name.clone() }]
+            [Expr::String(field_name.clone()), build_field(index)]
         });
         let arguments = vec![Expr::new_call(constructor, members.collect())];
-        Ok(Some(FunctionCall { name: consumer.to_string(), arguments, ..call.clone() }))
+        let mut rewritten = FunctionCall { name: consumer.to_string(), arguments, ..call.clone() };
+        // `DISTINCT` sorts the records, whose order is not that of their objects.
+        if call.is_distinct {
+            let build_item =
+                |index| OrderItem { expression: build_field(index), descending: false, nulls_first: false };
+            rewritten.order_by.extend((0..relation.columns.len()).map(build_item));
+        }
+        Ok(Some(rewritten))
+    }
+
+    pub(super) fn bind_row_field(&mut self, relation: &ObjectName, index: usize) -> SqlResult<Typed> {
+        let column = self.resolve_relation(relation)?.columns[index].clone();
+        self.record_reference(column.id, column.scalar_type).map(|()| column.to_value())
     }
 
     /// Binds `call` if it is one of the window functions that derive from ranks and counts.

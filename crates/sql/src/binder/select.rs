@@ -101,7 +101,7 @@ impl Binder<'_> {
         self.get_frame().has_grouping_sets = group_by.is_some_and(|group_by| group_by.sets.len() > 1);
         let keys = group_by.map_or(Ok(Vec::new()), |group_by| self.bind_group_keys(group_by, &targets, &node))?;
         let to_ids = |set: &Vec<usize>| set.iter().map(|index| keys[*index].id).collect();
-        let sets =
+        let mut sets =
             group_by.map_or_else(|| vec![ColumnSet::new()], |group_by| group_by.sets.iter().map(to_ids).collect());
         if sets.len() > 1 {
             for Computed { id, value, only_target, .. } in &keys {
@@ -116,7 +116,10 @@ impl Binder<'_> {
             || !frame.aggregates.is_empty()
             || !frame.grouping_calls.is_empty()
         {
-            let keys = self.rewrite_grouped_columns(&node, keys, &mut projection)?;
+            let written_keys: ColumnSet = keys.iter().map(|key| key.id).collect();
+            let keys = self.rewrite_grouped_columns(&node, keys, &sets, &mut projection)?;
+            let dependent_columns = keys.iter().map(|(id, _)| *id).filter(|id| !written_keys.contains(id));
+            sets.iter_mut().for_each(|set| set.extend(dependent_columns.clone()));
             node = self.build_reduce(node, keys, &sets)?;
         }
         self.attach_projection(node, projection, select.is_distinct)
@@ -358,6 +361,7 @@ impl Binder<'_> {
         &mut self,
         input: &Node,
         mut keys: Vec<Computed<'_>>,
+        sets: &[ColumnSet],
         projection: &mut Projection<'_>,
     ) -> SqlResult<Vec<(ColumnId, ScalarExpr)>> {
         for (id, index) in keys.iter().filter_map(|key| Some((key.id, key.only_target?))) {
@@ -370,6 +374,7 @@ impl Binder<'_> {
             input_columns: input.list_columns().into_iter().collect(),
             keys: Vec::new(),
             set_keys: &frame.set_keys,
+            sets,
             merged_columns: &self.merged_columns,
         };
         let key_ids: Vec<_> = keys.iter().map(|key| key.id).collect();
@@ -378,6 +383,12 @@ impl Binder<'_> {
         for key in keys {
             if !grouping.keys.iter().any(|(id, _)| *id == key.id) {
                 grouping.keys.push((key.id, key.value.expression));
+            }
+        }
+        // A column of `USING` that has the value of the right side also determines the left one.
+        for id in key_ids.iter().filter_map(|id| self.merged_columns.get(id)?.as_column()) {
+            if sets.len() == 1 && grouping.keys.iter().all(|(key, _)| *key != id) {
+                grouping.keys.push((id, ScalarExpr::Column(id)));
             }
         }
         let values = projection.computed.iter_mut().map(|computed| &mut computed.value.expression);

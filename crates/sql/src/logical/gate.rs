@@ -56,12 +56,19 @@ pub(super) fn add_gate(
     can_fail: fn(&ScalarExpr) -> bool,
     domain: Option<LocalId>,
 ) -> bool {
-    let RelationExpr::BinaryJoin { left, right, keys, residual, .. } = join else { return false };
+    let RelationExpr::BinaryJoin { right, keys, .. } = join else { return false };
     let has_fallible_key = keys.iter().any(|key| can_fail(&key.right));
     GatePlacement { gate_id, can_fail, domain, bindings: HashMap::new() }.gate_plan(right, has_fallible_key);
-    if !reads_binding(right, gate_id) {
-        return false;
+    let is_used = reads_binding(right, gate_id);
+    if is_used {
+        bind_gate(join, [left_id, gate_id]);
     }
+    is_used
+}
+
+/// Wraps `join` in the bindings of its left input and of the gate that its right input reads.
+pub(crate) fn bind_gate(join: &mut RelationExpr, [left_id, gate_id]: [LocalId; 2]) {
+    let RelationExpr::BinaryJoin { left, residual, .. } = join else { unreachable!("only a binary join has a gate") };
     let arity = left.get_arity();
     let shared_left = RelationExpr::LocalGet { id: left_id, arity };
     let left_value = std::mem::replace(left, Box::new(shared_left.clone()));
@@ -70,7 +77,6 @@ pub(super) fn add_gate(
     let gate = shared_left.filter(guards.cloned().collect()).project(Vec::new()).distinct();
     let body = RelationExpr::Let { id: gate_id, value: Box::new(gate), body: Box::new(join.take()) };
     *join = RelationExpr::Let { id: left_id, value: left_value, body: Box::new(body) };
-    true
 }
 
 fn reads_binding(plan: &RelationExpr, id: LocalId) -> bool {

@@ -4,10 +4,13 @@
 //! weights of rows that the join keeps. The same holds here. Operands that cannot fail stay below the join, so
 //! `(document ->> 'weight')::int` carries the text through it and not the document.
 
-use tidemark_expr::{JoinKind, RelationExpr, ScalarExpr};
+use std::collections::HashSet;
+
+use tidemark_expr::{JoinKind, LocalId, RelationExpr, ScalarExpr};
 
 use super::predicates::inline_expressions;
 use super::scalar::{is_temporal, propagates_null, remap_columns};
+use crate::logical::gate::bind_gate;
 
 /// The columns of an input that move above the operator.
 struct Postponed {
@@ -16,9 +19,36 @@ struct Postponed {
     arity: usize,
 }
 
+/// Postpones the partial functions of the whole `plan`. They pass a join with one of `gates` as they pass any other.
+pub(super) fn postpone_all_maps(plan: &mut RelationExpr, gates: &HashSet<LocalId>) {
+    let ids = unbind_gate(plan, gates);
+    plan.list_inputs_mut().into_iter().for_each(|input| postpone_all_maps(input, gates));
+    postpone_partial_maps(plan, ids.is_some());
+    let Some(ids) = ids else { return };
+    let mut join = plan;
+    while let RelationExpr::Map { input, .. } | RelationExpr::Project { input, .. } = join {
+        join = input;
+    }
+    bind_gate(join, ids);
+}
+
+/// Reverses [`bind_gate`] if `plan` has one of `gates` at its root, and returns the two bindings.
+fn unbind_gate(plan: &mut RelationExpr, gates: &HashSet<LocalId>) -> Option<[LocalId; 2]> {
+    let RelationExpr::Let { id: left_id, value, body } = plan else { return None };
+    let RelationExpr::Let { id: gate_id, body: join, .. } = &mut **body else { return None };
+    let RelationExpr::BinaryJoin { left, .. } = &mut **join else { return None };
+    if !gates.contains(gate_id) || !matches!(**left, RelationExpr::LocalGet { id, .. } if id == *left_id) {
+        return None;
+    }
+    let ids = [*left_id, *gate_id];
+    std::mem::swap(left, value);
+    *plan = join.take();
+    Some(ids)
+}
+
 /// Moves the partial functions in the maps directly below a join, a filter or a limit above it, and those
 /// below a conditional or an aggregate into it. Inputs come first.
-pub(super) fn postpone_partial_maps(plan: &mut RelationExpr) {
+fn postpone_partial_maps(plan: &mut RelationExpr, has_gate: bool) {
     let outputs = match plan {
         RelationExpr::Filter { input, predicates } if has_partial_map(input) => {
             let outputs = split_input(input, false, &[]).outputs;
@@ -33,7 +63,8 @@ pub(super) fn postpone_partial_maps(plan: &mut RelationExpr) {
         RelationExpr::BinaryJoin { kind, left, right, keys, residual }
             if has_partial_map(left) || has_partial_map(right) =>
         {
-            let left = split_input(left, *kind == JoinKind::Full, &[]);
+            let guards: Vec<_> = residual.iter().filter_map(ScalarExpr::as_column).filter(|_| has_gate).collect();
+            let left = split_input(left, *kind == JoinKind::Full, &guards);
             let right = split_input(right, matches!(kind, JoinKind::Left | JoinKind::Full), &[]);
             substitute_columns(keys.iter_mut().map(|key| &mut key.left), &left.outputs);
             substitute_columns(keys.iter_mut().map(|key| &mut key.right), &right.outputs);

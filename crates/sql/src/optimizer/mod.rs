@@ -74,15 +74,15 @@ fn run_passes(
 ) -> RelationExpr {
     bindings::rename_bindings(&mut plan);
     let correlated_inputs = bindings::find_correlated_inputs(&plan);
-    let gates = if narrows_gates { gates::find_gates(&plan) } else { Default::default() };
+    let gates = gates::find_gates(&plan);
     bindings::inline_bindings(&mut plan, &correlated_inputs, &gates);
     plan.visit_mut(&mut simplify::fold_scalars);
     plan.visit_mut(&mut aggregates::align_collecting_aggregates);
-    plan.visit_mut(&mut maps::postpone_partial_maps);
+    maps::postpone_all_maps(&mut plan, &gates);
     let plan = push(&mut predicates::Pushdown::new(catalog, &correlated_inputs), plan);
     let mut plan = projections::prune_columns(plan);
     plan.visit_mut(&mut simplify::simplify_operator);
-    if !gates.is_empty() {
+    if narrows_gates && !gates.is_empty() {
         gates::narrow_gates(&mut plan, &gates);
     }
     bindings::inline_bindings(&mut plan, &correlated_inputs, &gates);

@@ -64,6 +64,25 @@ async fn ordered_float_aggregates_round_after_each_row() {
 }
 
 #[tokio::test]
+async fn whole_rows_merged_columns_and_sort_keys_match_postgresql() {
+    compare_script("derived_columns.sql").await;
+}
+
+#[tokio::test]
+async fn a_shifted_clock_compares_with_a_timestamp() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    let query = "SELECT id FROM visits WHERE seen_at BETWEEN mz_now() - 7200000 AND mz_now() + 1000 - 3600000";
+    let setup = "CREATE TABLE visits (id int, seen_at timestamptz);
+        INSERT INTO visits SELECT g, now() - g * INTERVAL '90 minutes' FROM generate_series(0, 2) g";
+    common::query_rows(&client, setup).await;
+    common::query_rows(&client, &format!("CREATE MATERIALIZED VIEW earlier_visits AS {query}")).await;
+    for sql in [query, "TABLE earlier_visits"] {
+        assert_eq!(common::query_rows(&client, sql).await, ["1"], "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn alias_of_a_scalar_function_is_its_value() {
     compare_script("function_aliases.sql").await;
 }

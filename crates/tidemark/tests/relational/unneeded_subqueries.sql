@@ -17,6 +17,9 @@ SELECT id, (SELECT max(id + 1) FROM crates WHERE mass > (SELECT min(mass / piece
 SELECT id, CASE WHEN stops > 5 THEN (SELECT sum(mass * 3) FROM crates) END FROM trips;
 WITH ratios AS (SELECT mass / pieces r FROM crates) SELECT (SELECT min(r) FROM ratios), (SELECT max(r) FROM ratios) FROM trips;
 SELECT count(share) FROM shares;
+SELECT n FROM (SELECT code::int n, pieces FROM crates) s WHERE pieces IN (SELECT id + 1 FROM trips);
+WITH s AS (SELECT code::int n, pieces, (SELECT max(id + 1) FROM trips) m FROM crates) SELECT n, m FROM s JOIN trips ON id = pieces;
+SELECT id, CASE WHEN 8 / stops > 0 THEN (SELECT max(mass / pieces) FROM crates) END FROM trips;
 SELECT id, (SELECT sum(r) FROM (SELECT mass / pieces r, pieces FROM crates) s WHERE abs(pieces) > 0) FROM trips;
 SELECT id, (SELECT sum(n + 1) FROM (SELECT code::int n, pieces FROM crates) s JOIN crates c ON c.id = s.pieces WHERE c.trip + 1 > 0) FROM trips;
 SELECT id, (SELECT sum(n + 1) FILTER (WHERE pieces > 0) FROM (SELECT code::int n, pieces FROM crates) s) FROM trips;
