@@ -20,12 +20,17 @@ Every input of an inner join gets such conditions if a predicate can fail.
 | Add gates in the optimizer, which would also repair stored views | Stored stages would have other errors than new ones, and a stream can change between the two. |
 | Narrow the gates of one-shot plans too | A union drops the restriction that turns a scan into lookups. |
 
-**What stays.** A stored view keeps its plan until it is created again. A subquery that is a plain left join on a key gets no gate, and a condition that can only
-overflow, or that is inside a plain view, can see rows that the correlation removes. PostgreSQL's manual (4.2.14) leaves the order of conditions undefined:
-`1 / (id - 1) > 0 AND id > 1` succeeds there, and fails once `id > 1` is written with four casts.
+**My first version broke other guards.** A comparison of random nested subqueries showed that the barrier of a gate, directly below each fallible operator, separated a
+partial function from the filter or the join that guards it. The binding of the outer query did the same. Gates now sit at the leaves, and partial functions pass a gated join.
+
+**Still open.** Of 10,080 reads of random views, half of them in runs with failing rows, 241 failed where PostgreSQL and the one-shot query did not. Now 34 do. A dataflow
+evaluates a condition or a key on every row of a join's input, also one without a partner, and on every row of an `EXISTS` that is no correlated semi join. There PostgreSQL's answer depends on its plan or its
+row order: the query of the expected failure returns its row, and fails after an `ANALYZE`. Evaluating such conditions only above joins would make views store
+unfiltered inputs, and cannot work for a key. A stored view keeps its plan until it is created again.
 
 **Cost.** A gated expression is evaluated three times, and its filter no longer runs on the worker of the input. A partitioned view has further exchanges for a
 gate. Below a table function, a JSON object aggregate or a join condition that can fail, the gate stores all rows. A `WITH` query with a partial function that
 only subqueries read is maintained once for each of them, and so is such a subquery for each of the joins of `NOT IN`.
 
 **Tests.** `views_raise_no_error_in_subqueries_that_no_row_needs` and `a_subquery_has_the_same_errors_before_and_after_a_commit` in `relational`.
+The open part is an expected failure in `tests/known_issues`: `view_fails_on_unjoined_row.py`.
