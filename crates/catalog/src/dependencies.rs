@@ -15,7 +15,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
 
-use crate::{Catalog, CatalogOp};
+use crate::{Catalog, CatalogCondition, CatalogOp, QualifiedName};
 
 /// What a transaction needs from the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,11 +28,24 @@ pub struct CatalogDependencies {
     pub plan_version: Option<u64>,
     /// The tables that it read, each with the number of columns that it saw.
     pub column_counts: Vec<(CollectionId, usize)>,
+    /// The facts without which another relation would hide one that it named.
+    pub name_conditions: Vec<CatalogCondition>,
     /// Its DDL, which the cut that commits its rows applies.
     pub operations: Vec<CatalogOp>,
 }
 
 impl CatalogDependencies {
+    /// Requires that the search path of `user` still skips `names`, for the reason that it has in the committed `catalog`.
+    pub fn add_skipped_names(&mut self, names: impl IntoIterator<Item = QualifiedName>, user: &str, catalog: &Catalog) {
+        self.name_conditions.extend(names.into_iter().map(|name| {
+            if catalog.find_item(&name.schema, &name.item).is_none() || catalog.may_search_schema(user, &name.schema) {
+                // If it exists, the transaction has dropped it.
+                return catalog.build_name_condition(name);
+            }
+            CatalogCondition::SearchableSchema { user: user.to_owned(), schema: name.schema, is_searchable: false }
+        }));
+    }
+
     /// Checks the dependencies, and returns what a commit would make of `catalog`.
     pub fn predict_catalog<'a>(&self, catalog: &'a Catalog) -> SqlResult<Cow<'a, Catalog>> {
         self.check_catalog(catalog)?;
@@ -55,6 +68,7 @@ impl CatalogDependencies {
             let message = "another process has finished the restore";
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
         }
+        self.name_conditions.iter().try_for_each(|condition| catalog.check_condition(condition))?;
         self.column_counts.iter().try_for_each(|(table, count)| catalog.check_no_added_column(*table, *count))
     }
 }

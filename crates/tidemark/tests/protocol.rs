@@ -6,7 +6,7 @@ use std::io::{BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
 
-use common::{TIMEOUT, TestCluster};
+use common::{TIMEOUT, TestCluster, query_rows, wait_until};
 use rand::prelude::*;
 use tidemark_conformance::ScratchPostgres;
 
@@ -311,4 +311,45 @@ fn the_messages_after_a_failing_query_of_a_pipeline_have_no_effect() {
     assert_eq!(client.list_results(&[run("failing"), encode_message(b'C', &[b"Ppending\0"])]), ["22012"]);
     client.exchange_messages(&encode_query("ROLLBACK TO s"));
     assert_eq!(client.list_results(&[encode_execute("pending")]), ["5"]);
+}
+
+/// Returns the messages that replace the statement `name` with `sql`, and execute it.
+fn encode_named_statement(name: &str, sql: &str) -> Vec<u8> {
+    let name = &[name.as_bytes(), b"\0"].concat();
+    let (close, parse) = (encode_message(b'C', &[b"S", name]), encode_message(b'P', &[name, sql.as_bytes(), &[0; 3]]));
+    [close, parse, encode_message(b'B', &[b"\0", name, &[0; 6]]), encode_message(b'E', &[&[0; 5]])].concat()
+}
+
+#[tokio::test]
+async fn named_statements_do_not_split_the_queries_of_a_pipeline() {
+    let cluster =
+        TestCluster::start(&["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--workers-per-cluster=1"]);
+    let writer = cluster.connect(0).await;
+    let schema = "CREATE TABLE scans (id int);
+        CREATE MATERIALIZED VIEW copied IN CLUSTER cluster_0 AS SELECT id FROM scans;
+        CREATE MATERIALIZED VIEW total IN CLUSTER cluster_1 AS SELECT count(*) FROM copied";
+    query_rows(&writer, schema).await;
+    let mut reader = connect_raw(&cluster);
+    query_rows(&writer, "INSERT INTO scans VALUES (1); COMMIT; TABLE total").await;
+    let worker = query_rows(&writer, "SELECT node FROM tidemark.placements WHERE name = 'copied'").await;
+    cluster.get_node(&worker[0]).send_signal(libc::SIGSTOP);
+    reader
+        .exchange_messages(&encode_query("SET transaction_isolation = 'serializable'; SET statement_timeout = '20s'"));
+    wait_until(async || {
+        let explanation = query_rows(&writer, "EXPLAIN TIMESTAMP FOR SELECT * FROM total").await.concat();
+        if explanation.contains("lagging") { Ok(()) } else { Err(explanation) }
+    })
+    .await;
+    let mut run_pipeline = |statements: &[(&str, &str)]| {
+        let messages = statements.iter().flat_map(|(name, sql)| encode_named_statement(name, sql));
+        let responses = reader.exchange_messages(&Vec::from_iter(messages.chain(encode_message(b'S', &[]))));
+        let results = responses.iter().filter(|response| response.starts_with(['D', 'E']));
+        Vec::from_iter(results.map(|response| response.rsplit("\\x01").next().unwrap().to_owned()))
+    };
+    assert_eq!(run_pipeline(&[("first", "SELECT count(*) FROM scans"), ("second", "TABLE total")]), ["1", "1"]);
+
+    // The messages after an error have no effect.
+    let failing = [("first", "SELECT 1 / (count - 1) FROM total"), ("second", "SELECT 7"), ("third", "SELECT 8")];
+    assert_eq!(run_pipeline(&failing), ["E C22012"]);
+    assert_eq!(run_pipeline(&[("first", "EXECUTE second"), ("first", "EXECUTE third")]), ["1", "E C26000"]);
 }

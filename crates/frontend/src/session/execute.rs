@@ -125,7 +125,7 @@ impl Session {
             Action::Empty => self.connection.output.write_signal(Signal::EmptyQuery),
             Action::Select(_) | Action::Subscribe(_) => return self.open_rows(prepared, parameters).await.map(Some),
             Action::Mutate { mutation, tag } => {
-                return self.execute_mutation(prepared, parameters, mutation, *tag, position).await;
+                return self.execute_mutation(prepared, parameters, mutation, *tag, &portal.formats, position).await;
             }
             Action::CopyFrom(_) => self.execute_copy_from(prepared, position).await?,
             Action::CopyTo { options, .. } => {

@@ -19,9 +19,6 @@ impl Session {
     pub(super) async fn handle_parse(&mut self, name: &str, text: &str, type_oids: &[u8]) -> SqlResult<()> {
         if name.is_empty() {
             self.statements.remove_statement(name);
-        } else {
-            // If a pending read fails, this message is skipped and must not create the statement.
-            Box::pin(self.run_pending_reads(false)).await?;
         }
         let parameter_hints = convert_type_oids(type_oids)?;
         self.check_statement_size(text)?;
@@ -29,6 +26,7 @@ impl Session {
             Box::pin(self.prefetch_pipeline(Request::Parse { name, text, type_oids })).await;
         }
         let prepared = self.prepare_text(name, text, &parameter_hints).await?;
+        self.record_statement_change(name).await?;
         self.statements.insert_statement(name, prepared)?;
         self.connection.output.write_signal(Signal::ParseComplete);
         Ok(())
@@ -137,7 +135,7 @@ impl Session {
     pub(super) async fn handle_close(&mut self, target: Target<'_>) -> SqlResult<()> {
         match target {
             Target::Statement(name) => {
-                self.run_pending_reads(false).await?;
+                self.record_statement_change(name).await?;
                 self.statements.remove_statement(name);
             }
             Target::Portal(name) => {

@@ -25,6 +25,8 @@ use crate::statement::Compiled;
 
 /// The largest number of queries that run at once.
 pub(super) const MAX_PENDING_READ_COUNT: usize = 64;
+/// Bounds the memory for undoing the messages after a query. A driver prepares and closes a few statements per query.
+const MAX_CHANGED_STATEMENT_COUNT: usize = 16;
 
 /// A query that has been received and not yet run.
 pub struct PendingRead {
@@ -39,6 +41,8 @@ pub struct PendingRead {
     output_offset: usize,
     /// The unnamed statement at that point. If the query fails, a later `Parse` must not have replaced it.
     unnamed_statement: Option<Arc<Prepared>>,
+    /// The named statements that were created or closed before the next query, each with its previous value.
+    changed_statements: Vec<(String, Option<Arc<Prepared>>)>,
 }
 
 /// The outcome of queries that ran concurrently.
@@ -73,11 +77,22 @@ impl Session {
             parameters: std::mem::take(&mut portal.parameters),
             formats: std::mem::take(&mut portal.formats),
             output_offset: self.connection.output.get_byte_size(),
-            unnamed_statement: self.statements.find_unnamed_statement(),
+            unnamed_statement: self.statements.find_statement(""),
+            changed_statements: Vec::new(),
         });
         if self.pending_reads.len() == MAX_PENDING_READ_COUNT || self.connection.is_output_full() {
             Box::pin(self.run_pending_reads(false)).await?;
         }
+        Ok(())
+    }
+
+    /// Precedes a change of the statement `name`. If a pending read fails, that message counts as skipped and is undone.
+    pub(super) async fn record_statement_change(&mut self, name: &str) -> SqlResult<()> {
+        let Some(read) = self.pending_reads.last_mut().filter(|_| !name.is_empty()) else { return Ok(()) };
+        if read.changed_statements.len() == MAX_CHANGED_STATEMENT_COUNT {
+            return Box::pin(self.run_pending_reads(false)).await;
+        }
+        read.changed_statements.push((name.to_owned(), self.statements.find_statement(name)));
         Ok(())
     }
 
@@ -97,7 +112,10 @@ impl Session {
         let mut sent_count = 0;
         let result = Box::pin(self.run_reads(&mut reads, is_final, &mut sent_count)).await;
         if let Some(failed_read) = reads.get_mut(sent_count) {
-            self.statements.restore_unnamed_statement(failed_read.unnamed_statement.take());
+            self.statements.restore_statement(String::new(), failed_read.unnamed_statement.take());
+        }
+        for (name, prepared) in reads.drain(sent_count..).flat_map(|read| read.changed_statements).rev() {
+            self.statements.restore_statement(name, prepared);
         }
         reads.clear();
         self.pending_reads = reads;

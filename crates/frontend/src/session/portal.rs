@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{Column, Row, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Column, Datum, Row, SqlError, SqlResult, SqlState};
 
 use super::Session;
 use super::prepare::Prepared;
@@ -38,6 +38,8 @@ pub struct Portal {
     memory: MemoryReservation,
     /// The number of portals that the session had opened before this one.
     sequence_number: u64,
+    /// When a named portal was opened, in microseconds since the Unix epoch.
+    creation_time_us: i64,
 }
 
 /// The progress of a [`Portal`].
@@ -62,6 +64,7 @@ impl Portal {
             actual_columns: None,
             memory: MemoryReservation::default(),
             sequence_number: 0,
+            creation_time_us: 0,
         }
     }
 
@@ -169,12 +172,25 @@ impl Portals {
         }
         if name.is_empty() {
             self.unnamed = None;
+        } else {
+            portal.creation_time_us = crate::read_clock_us();
         }
         portal.memory.grow_to(portal.parameters.get_heap_size())?;
         portal.sequence_number = self.opened_count;
         self.opened_count += 1;
         self.restore_portal(name, portal);
         Ok(())
+    }
+
+    /// Returns the rows of `pg_cursors`. `DECLARE` has none of the options that it shows.
+    pub fn build_cursor_rows(&self) -> Vec<Row> {
+        let build_row = |(name, portal): (&String, &Portal)| {
+            let texts = [Datum::Text(name), Datum::Text(&portal.prepared.compiled.activity_text)];
+            Row::pack(
+                texts.into_iter().chain([Datum::Bool(false); 3]).chain([Datum::TimestampTz(portal.creation_time_us)]),
+            )
+        };
+        self.named.iter().map(build_row).collect()
     }
 
     /// Returns the number of portals that the session has opened so far.

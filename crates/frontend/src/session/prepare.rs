@@ -105,15 +105,15 @@ impl PreparedStatements {
         self.0.remove(name);
     }
 
-    /// Returns the unnamed statement, if it exists.
-    pub fn find_unnamed_statement(&self) -> Option<Arc<Prepared>> {
-        self.0.get("").cloned()
+    /// Returns the statement `name`, if it exists.
+    pub fn find_statement(&self, name: &str) -> Option<Arc<Prepared>> {
+        self.0.get(name).cloned()
     }
 
-    /// Undoes the changes to the unnamed statement since [`Self::find_unnamed_statement`] returned `prepared`.
-    pub fn restore_unnamed_statement(&mut self, prepared: Option<Arc<Prepared>>) {
-        self.remove_statement("");
-        self.0.extend(prepared.map(|prepared| (String::new(), prepared)));
+    /// Undoes the changes to the statement `name` since [`Self::find_statement`] returned `prepared`.
+    pub fn restore_statement(&mut self, name: String, prepared: Option<Arc<Prepared>>) {
+        self.remove_statement(&name);
+        self.0.extend(prepared.map(|prepared| (name, prepared)));
     }
 
     /// Removes all named statements.

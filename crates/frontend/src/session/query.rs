@@ -81,6 +81,9 @@ impl Session {
                 if let Some(held) = self.transaction.snapshot.as_ref().filter(|_| is_stale) {
                     self.timeline.check_definitions(request.compiled, &snapshot.catalog, held)?;
                 }
+                if !work.is_read_only() {
+                    self.transaction.skipped_names.extend(request.compiled.definitions.skipped_names.iter().cloned());
+                }
                 let query = &request.compiled.as_select()?.query;
                 if !query.get_collections().is_empty() {
                     self.transaction.has_read |= scope != ReadScope::Historical;
@@ -295,6 +298,7 @@ impl Session {
         for name in query.get_system_relations() {
             let rows = match tidemark_sql::build_system_rows(catalog, name, &self.settings.bind_context.user.name) {
                 Some(rows) => rows,
+                None if name == "pg_catalog.pg_cursors" => self.portals.build_cursor_rows(),
                 None => {
                     let context = borrow_context!(self, 0);
                     let settings =

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use tidemark_catalog::QualifiedName;
 use tidemark_client::ReadSnapshot;
 use tidemark_protocol::write::CommitRequest;
 use tidemark_query::Transaction;
@@ -54,6 +55,8 @@ pub struct TransactionState {
     pub is_snapshot_unconfirmed: bool,
     /// The collections read so far, in a stale mode.
     pub inputs: BTreeSet<CollectionId>,
+    /// The names that the search path has skipped for its statements. `ROLLBACK TO` keeps them, as it keeps the reads.
+    pub skipped_names: BTreeSet<QualifiedName>,
     /// The reads and writes of rows so far.
     pub work: Option<Box<Transaction>>,
     /// Whether a statement has read rows at the snapshot. `ROLLBACK TO` keeps it, because the client has seen the result.
@@ -171,6 +174,14 @@ impl Session {
         let mut request = work.zip(snapshot.as_ref()).and_then(|(work, ReadSnapshot { catalog, .. })| {
             work.into_commit_request(catalog, ddl.as_ref().map_or(catalog, |ddl| &ddl.catalog))
         });
+        let skipped_names = std::mem::take(&mut self.transaction.skipped_names);
+        if let Some((request, snapshot)) = request.as_mut().zip(snapshot.as_ref()) {
+            request.dependencies.add_skipped_names(
+                skipped_names,
+                &self.settings.bind_context.user.name,
+                &snapshot.catalog,
+            );
+        }
         if self.transaction.is_snapshot_unconfirmed {
             self.transaction.is_snapshot_unconfirmed = false;
             self.guard_or_confirm_plan(request.as_mut()).await?;

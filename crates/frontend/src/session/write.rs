@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tidemark_query::{MutationResult, PreparedMutation, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
 use tidemark_sql::plan::CopyFromPlan;
 use tidemark_timeline::{Backoff, Isolation};
@@ -23,7 +24,7 @@ use super::query::{add_wait_cause, build_statement_context};
 use super::transaction::Block;
 use crate::build_limit_error;
 use crate::copy::{CopyInput, decode_rows, get_wire_format, resolve_encoding};
-use crate::protocol::{CommandTag, Request, build_violation};
+use crate::protocol::{CommandTag, Formats, Request, RowEncoding, build_violation};
 use crate::statement::{Action, Compiled};
 
 /// An autocommit statement that still conflicts after this time fails with 40001.
@@ -50,10 +51,11 @@ impl Session {
         parameters: &Row,
         mutation: &PreparedMutation,
         tag: CommandTag,
+        formats: &Formats,
         position: Position,
     ) -> SqlResult<Option<RowSource>> {
         self.check_writable(mutation.get_command())?;
-        let result = self.execute_write(prepared, parameters, CopyData::default(), position).await?;
+        let result = self.execute_write(prepared, parameters, CopyData::default(), formats, position).await?;
         let columns = prepared.get_latest_columns();
         if columns.is_none() {
             self.connection.output.write_tagged_completion(tag, result.row_count);
@@ -77,8 +79,15 @@ impl Session {
         self.connection.flush().await?;
         let memory = MemoryReservation::default();
         let data = self.receive_copy_data(&memory).await?;
-        let result =
-            self.execute_write(prepared, &Row::EMPTY, CopyData { bytes: &data, is_start_confirmed }, position).await?;
+        let result = self
+            .execute_write(
+                prepared,
+                &Row::EMPTY,
+                CopyData { bytes: &data, is_start_confirmed },
+                &Formats::default(),
+                position,
+            )
+            .await?;
         self.connection.output.write_counted_completion("COPY", result.row_count);
         Ok(())
     }
@@ -138,6 +147,7 @@ impl Session {
         prepared: &Prepared,
         parameters: &Row,
         copy_data: CopyData<'_>,
+        formats: &Formats,
         position: Position,
     ) -> SqlResult<MutationResult> {
         let is_autocommit = self.transaction.block == Block::Implicit
@@ -156,6 +166,7 @@ impl Session {
                 Some(result) => result,
                 None => self.buffer_write(prepared, parameters, copy_data).await?,
             };
+            self.check_encodable(prepared, &result.returning, formats)?;
             let read_timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
             let clock_deadline = self.transaction.work.as_ref().and_then(|work| work.get_deadline());
             self.attach_reservation(&mut contention);
@@ -179,6 +190,20 @@ impl Session {
                     Box::pin(self.buffer_scheduled_write(prepared, parameters, copy_data, attempt_time)).await?;
             }
         }
+    }
+
+    /// Fails as sending `rows` would. After the commit, that error would tell the client that nothing was written.
+    fn check_encodable(&self, prepared: &Prepared, rows: &[Row], formats: &Formats) -> SqlResult<()> {
+        let Some(columns) = &prepared.get_latest_columns() else { return Ok(()) };
+        let encoding = RowEncoding { columns, formats, time_zone: self.settings.bind_context.time_zone };
+        let mut buffer = Vec::new();
+        self.connection.run_interruptibly(|| {
+            rows.iter().try_for_each(|row| {
+                charge_rows(columns.len());
+                buffer.clear();
+                encoding.encode_tuple(row, &mut buffer)
+            })
+        })?
     }
 
     /// Runs a write in the transaction.
@@ -221,6 +246,7 @@ impl Session {
         };
         let clock = self.ensure_work().get_scheduled_clock().unwrap_or(snapshot.timestamp);
         self.transaction.has_written = true;
+        self.transaction.skipped_names.extend(compiled.definitions.skipped_names.iter().cloned());
         let (values, parameters, report) = (borrow_context!(self, clock), parameters.unpack(), WaitReport::default());
         let context = build_statement_context(&self.frontend, &snapshot, &parameters, &values, &system_rows, &report);
         let (work, source) = (self.transaction.work.as_deref_mut(), &self.frontend.source);

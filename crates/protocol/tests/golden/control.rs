@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use tidemark_catalog::copy_selection::CopyDemand;
 use tidemark_catalog::metadata::*;
-use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp, DEFAULT_ROLE, PhysicalPlan, StagePlan};
+use tidemark_catalog::{
+    Catalog, CatalogCondition, CatalogDependencies, CatalogOp, DEFAULT_ROLE, PhysicalPlan, StagePlan,
+};
 use tidemark_expr::{RelationExpr, RouteId};
 use tidemark_protocol::control::{CommitDecision, *};
 use tidemark_protocol::load::*;
@@ -208,6 +210,11 @@ fn control_messages_keep_their_bytes() {
         is_restore: true,
         plan_version: Some(7),
         column_counts: vec![(COLLECTION, 8)],
+        name_conditions: vec![CatalogCondition::SearchableSchema {
+            user: "u".into(),
+            schema: "s".into(),
+            is_searchable: false,
+        }],
         operations: vec![CatalogOp::CreateRole { name: "r".into(), options: Default::default() }.with_reserved_id(9)],
     };
     let decision = CommitDecision {

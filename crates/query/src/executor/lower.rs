@@ -131,16 +131,12 @@ fn replace_context_values(plan: &mut RelationExpr, finishing: &mut Finishing) ->
         });
         finishing.limit.iter_mut().chain(&mut finishing.offset).for_each(|scalar| scalar.visit_mut(&mut visitor));
     };
-    let (mut parameter_count, mut has_setting) = (0, false);
+    let mut parameter_count = 0;
     visit_nodes(&mut |node| {
-        has_setting |= matches!(node, ScalarExpr::Context(ContextValue::Setting { .. }));
         if let ScalarExpr::Parameter(index) = node {
             parameter_count = parameter_count.max(*index + 1);
         }
     });
-    if has_setting {
-        visit_nodes(&mut defer_setting_errors);
-    }
     let mut values = Vec::new();
     visit_nodes(&mut |node| {
         if let ScalarExpr::Context(value) = node {
@@ -152,17 +148,6 @@ fn replace_context_values(plan: &mut RelationExpr, finishing: &mut Finishing) ->
         }
     });
     (parameter_count, values)
-}
-
-/// If `node` can skip an operand, an undefined setting below it must not fail when the parameters are loaded.
-fn defer_setting_errors(node: &mut ScalarExpr) {
-    if matches!(node, ScalarExpr::If { .. } | ScalarExpr::Coalesce(_) | ScalarExpr::And(_) | ScalarExpr::Or(_)) {
-        node.visit_mut(&mut |operand| {
-            if let ScalarExpr::Context(ContextValue::Setting { name, missing_ok: false }) = operand {
-                *operand = ScalarExpr::new_lazy_setting(name);
-            }
-        });
-    }
 }
 
 fn has_volatile_scalar(plan: &RelationExpr) -> bool {

@@ -42,4 +42,8 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "name text, schema text, partition int4, node text, since int8, upper int8, gap_count int8, file_bytes int8, \
          is_truncated bool",
     ),
+    declare_relation(
+        "pg_catalog.pg_cursors",
+        "name text, statement text, is_holdable bool, is_binary bool, is_scrollable bool, creation_time timestamptz",
+    ),
 ];

@@ -99,3 +99,34 @@ async fn ddl_that_is_open_across_a_restore_does_not_commit() {
     }
     assert_eq!(query_error(&client, "COMMIT").await.0, "40001");
 }
+
+#[tokio::test]
+async fn a_write_does_not_commit_once_a_name_that_its_transaction_used_means_another_relation() {
+    let cluster = TestCluster::start_small();
+    let operator = cluster.connect(0).await;
+    query_rows(&operator, "CREATE ROLE clerk LOGIN; CREATE TABLE notes (id bigint); GRANT ALL ON notes TO clerk").await;
+    let clerk = connect_as(&cluster, "clerk").await;
+    query_rows(&clerk, "SET search_path = closed, depot, public").await;
+    for options in ["", "PARTITION BY HASH (id) PARTITIONS 2"] {
+        for (statements, ddl, is_conflict) in [
+            ("INSERT INTO docks SELECT generate_series(2, 9)", "CREATE TABLE depot.docks (id int)", true),
+            ("DELETE FROM docks", "GRANT USAGE ON SCHEMA closed TO clerk", true),
+            ("SELECT * FROM docks; INSERT INTO notes VALUES (1)", "CREATE VIEW depot.docks AS SELECT 1", true),
+            ("DELETE FROM public.docks", "CREATE TABLE depot.docks (id int)", false),
+            ("DELETE FROM docks", "CREATE TABLE depot.notes (id int)", false),
+            ("DELETE FROM docks; CREATE TABLE depot.docks (id int)", "CREATE TABLE depot.notes (id int)", false),
+        ] {
+            let schema = format!(
+                "DROP SCHEMA IF EXISTS depot CASCADE; DROP SCHEMA IF EXISTS closed CASCADE; DROP TABLE IF EXISTS docks;
+                 CREATE SCHEMA depot; GRANT ALL ON SCHEMA depot TO clerk; CREATE SCHEMA closed;
+                 CREATE TABLE closed.docks (id int); CREATE TABLE docks (id int PRIMARY KEY) {options};
+                 GRANT ALL ON docks TO clerk; INSERT INTO docks VALUES (1)"
+            );
+            query_rows(&operator, &schema).await;
+            query_rows(&clerk, &format!("BEGIN; {statements}")).await;
+            query_rows(&operator, ddl).await;
+            let state = fetch_result(&clerk, "COMMIT").await.err();
+            assert_eq!(state.as_deref(), is_conflict.then_some("40001"), "{statements} beside {ddl}");
+        }
+    }
+}

@@ -170,3 +170,21 @@ async fn date_style_cannot_tighten_the_mode_after_a_stale_read() {
         assert_eq!(query_rows(&client, SHOW_ISOLATION).await, ["bounded staleness 9s"]);
     }
 }
+
+#[tokio::test]
+async fn pg_cursors_lists_the_open_cursors_of_the_session() {
+    let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
+    let list = "SELECT name, statement, is_holdable, is_binary, is_scrollable, creation_time >= now() FROM pg_cursors ORDER BY 1";
+    let statements = [
+        "BEGIN",
+        list,
+        "DECLARE docks NO SCROLL CURSOR FOR SELECT 1",
+        "DECLARE sites NO SCROLL CURSOR FOR SELECT 2",
+        list,
+        "CLOSE docks",
+        list,
+        "COMMIT",
+        list,
+    ];
+    assert_same_results(&cluster.connect(0).await, &connect_to(&postgres.get_url()).await, &statements).await;
+}

@@ -67,13 +67,16 @@ async fn a_statement_is_not_retried_after_its_client_has_gone() {
     query_rows(&operator, "CREATE TABLE slots (starts_at bigint); CREATE TABLE tallies (count bigint)").await;
     let now = query_integer(&operator, "SELECT mz_now()").await;
     query_rows(&operator, &format!("INSERT INTO slots SELECT generate_series({now}, {now} + 20000)")).await;
+    query_rows(&operator, "CREATE MATERIALIZED VIEW started AS SELECT count(*) FROM slots WHERE mz_now() >= starts_at")
+        .await;
     let (writer, connection) = tokio_postgres::connect(&cluster.get_url(0), tokio_postgres::NoTls).await.unwrap();
     let wait_for_retry = wait_until(async || {
         let retry_count = frontend.fetch_metric("tidemark_sql_commit_retries_total").await;
         (retry_count > 0.0).then_some(()).ok_or("no statement has conflicted".into())
     });
-    // What it reads changes every millisecond, so each attempt conflicts until the last slot has started.
-    let write = query_rows(&writer, "INSERT INTO tallies SELECT count(*) FROM slots WHERE mz_now() >= starts_at");
+    // What it reads changes every millisecond, so each attempt conflicts until the last slot has started. It reads
+    // a view, because a comparison of its own would let it schedule its commit.
+    let write = query_rows(&writer, "INSERT INTO tallies SELECT * FROM started");
     tokio::select! {
         _ = write => panic!("the write has committed"),
         result = connection => panic!("the connection has ended: {result:?}"),

@@ -164,3 +164,14 @@ async fn a_view_advances_past_a_row_that_takes_longer_than_the_stall_timeout() {
     query_rows(&client, "INSERT INTO words VALUES ('tide'); SET statement_timeout = '60s'").await;
     assert_eq!(query_rows(&client, "TABLE long_words").await, ["tide"]);
 }
+
+#[tokio::test]
+async fn a_write_whose_returned_row_exceeds_the_output_limit_does_not_commit() {
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=1"]));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE sites (name text); INSERT INTO sites VALUES ('north gate')").await;
+    for write in ["DELETE FROM sites", "INSERT INTO sites VALUES ('south gate')"] {
+        assert_eq!(query_error(&client, &format!("{write} RETURNING {}", nest_rows("name", 30))).await.0, "54000");
+        assert_eq!(query_rows(&client, "TABLE sites").await, ["north gate"]);
+    }
+}
