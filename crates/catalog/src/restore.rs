@@ -104,7 +104,10 @@ impl Catalog {
         match step {
             RestoreStep::Start(_) => {}
             RestoreStep::AddItem(item) => {
-                let mut item = Item { created_at: timestamp, ..(**item).clone() };
+                // A plain view has no rows to load, and can read restored history from its original creation on.
+                let is_plain_view = matches!(item.kind, ItemKind::View(_));
+                let created_at = if is_plain_view { item.created_at.min(timestamp) } else { timestamp };
+                let mut item = Item { created_at, ..(**item).clone() };
                 set_id_offset(&mut item, self.restores.item_id_offset);
                 if !self.items.contains_key(&item.id) {
                     self.create_item(item)?;

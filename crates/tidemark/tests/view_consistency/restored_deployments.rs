@@ -1,19 +1,23 @@
-//! A subscriber cannot resume in another deployment's history.
+//! Which history a restored deployment serves.
 
-use crate::common::{query_error, query_rows};
+use crate::common::{TestCluster, query_error, query_rows};
 use crate::{commit_write, start_with_statements};
+
+fn restore_backup(original: &TestCluster, restored: &TestCluster) {
+    let directory = tempfile::tempdir().unwrap();
+    let backup_path = directory.path().join("backup");
+    for (cluster, command) in [(original, "backup"), (restored, "restore")] {
+        let output = cluster.run_tool(&[command, backup_path.to_str().unwrap()]);
+        assert!(output.status.success(), "{output:?}");
+    }
+}
 
 #[tokio::test]
 async fn a_position_is_accepted_only_by_the_deployment_that_it_comes_from() {
     let (original, original_client) =
         start_with_statements(&["CREATE TABLE docks (id int PRIMARY KEY) WITH (RETAIN HISTORY FOR '1h')"]).await;
     let (restored, restored_client) = start_with_statements(&[]).await;
-    let directory = tempfile::tempdir().unwrap();
-    let backup_path = directory.path().join("backup");
-    for (cluster, command) in [(&original, "backup"), (&restored, "restore")] {
-        let output = cluster.run_tool(&[command, backup_path.to_str().unwrap()]);
-        assert!(output.status.success(), "{output:?}");
-    }
+    restore_backup(&original, &restored);
 
     // Both deployments can read at this time, and their rows differ.
     let position = commit_write(&restored_client, "INSERT INTO docks VALUES (1)").await;
@@ -34,5 +38,33 @@ async fn a_position_is_accepted_only_by_the_deployment_that_it_comes_from() {
         let identity = query_rows(client, "SHOW deployment_identity").await.remove(0);
         assert_eq!(client.query_one(&resume, &[&identity]).await.unwrap().get::<_, i32>("id"), id);
         assert_eq!(other_client.query(&resume, &[&identity]).await.unwrap_err().code().unwrap().code(), "72000");
+    }
+}
+
+#[tokio::test]
+async fn restored_history_is_readable_through_the_plain_views_of_its_time() {
+    let (original, client) = start_with_statements(&[
+        "CREATE TABLE docks (id int PRIMARY KEY) WITH (RETAIN HISTORY FOR '1h')",
+        "CREATE TABLE gates (id int)",
+        "CREATE VIEW doubled AS SELECT id * 2 AS id FROM docks",
+        "CREATE VIEW nested AS TABLE doubled",
+        "CREATE VIEW replaced AS TABLE docks",
+        "CREATE VIEW unretained AS TABLE gates",
+    ])
+    .await;
+    let timestamp = commit_write(&client, "INSERT INTO docks VALUES (1)").await;
+    query_rows(&client, "CREATE VIEW later AS TABLE docks").await;
+    query_rows(&client, "CREATE OR REPLACE VIEW replaced AS SELECT -id AS id FROM docks").await;
+    commit_write(&client, "INSERT INTO docks VALUES (2)").await;
+    let (restored, client) = start_with_statements(&[]).await;
+    restore_backup(&original, &restored);
+
+    for view in ["doubled", "nested"] {
+        assert_eq!(query_rows(&client, &format!("SELECT * FROM {view} AS OF {timestamp}")).await, ["2"]);
+        let subscribe = format!("SUBSCRIBE {view} AS OF {timestamp} UP TO {}", timestamp + 1);
+        assert_eq!(query_rows(&client, &subscribe).await, [format!("{timestamp}|1|2")]);
+    }
+    for view in ["later", "replaced", "unretained"] {
+        assert_eq!(query_error(&client, &format!("SELECT * FROM {view} AS OF {timestamp}")).await.0, "72000", "{view}");
     }
 }
