@@ -338,22 +338,22 @@ impl Compiler<'_> {
     }
 
     fn compile_plan(&self, plan: Plan) -> SqlResult<Action> {
-        let catalog = self.catalog.as_ref();
+        let (catalog, user) = (self.catalog.as_ref(), &self.context.user.name);
         let compile_source = |source| self.compile_statement(Arc::unwrap_or_clone(source));
         Ok(match plan {
             Plan::Select(plan) => Action::Select(self.compile_select(plan)?),
             Plan::Insert(plan) => Action::Mutate {
-                mutation: PreparedMutation::new_insert(plan, catalog)?,
+                mutation: PreparedMutation::new_insert(plan, catalog, user)?,
                 tag: CommandTag::Counted("INSERT 0"),
             },
             Plan::Update(plan) => Action::Mutate {
-                mutation: PreparedMutation::new_update(plan, catalog)?,
+                mutation: PreparedMutation::new_update(plan, catalog, user)?,
                 tag: CommandTag::Counted("UPDATE"),
             },
             Plan::Delete(plan) => {
                 let tag =
                     if plan.is_truncate { CommandTag::Plain("TRUNCATE TABLE") } else { CommandTag::Counted("DELETE") };
-                Action::Mutate { mutation: PreparedMutation::new_delete(plan, catalog)?, tag }
+                Action::Mutate { mutation: PreparedMutation::new_delete(plan, catalog, user)?, tag }
             }
             Plan::CopyFrom(plan) => Action::CopyFrom(plan),
             Plan::CopyTo(plan) => Action::CopyTo { source: compile_source(plan.statement)?, options: plan.options },
@@ -383,7 +383,7 @@ impl Compiler<'_> {
     }
 
     fn compile_select(&self, plan: SelectPlan) -> SqlResult<Select> {
-        let query = PreparedQuery::new(plan.relation, plan.finishing, self.catalog)?;
+        let query = PreparedQuery::new(plan.relation, plan.finishing, self.catalog, &self.context.user.name)?;
         Ok(Select { query, as_of: plan.as_of, effects: plan.effects })
     }
 }

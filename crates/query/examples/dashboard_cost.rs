@@ -97,7 +97,8 @@ fn main() -> SqlResult<()> {
         ),
     ] {
         let Plan::Select(SelectPlan { relation, finishing, .. }) = bind_statement(&catalog, &sql)? else { continue };
-        let prepare = || PreparedQuery::new(relation.clone(), finishing.clone(), &catalog);
+        let prepare =
+            || PreparedQuery::new(relation.clone(), finishing.clone(), &catalog, tidemark_catalog::DEFAULT_ROLE);
         let (query, transaction) = (prepare()?, Transaction::new(true));
         let plan_microseconds = measure_microseconds(5, || drop(black_box(prepare())));
         let execute = || {

@@ -14,12 +14,15 @@ use tidemark_repr::{CollectionId, Datum, SqlError, SqlResult};
 use tidemark_sql::optimizer::optimize_with_barriers;
 
 use crate::PreparedQuery;
+use crate::hidden_rows::{HiddenRows, has_hidden_tables};
 use crate::view_definition::find_definition;
 
 /// A query that depends on `mz_now()`.
 #[derive(Debug)]
 pub(crate) struct ClockPlan {
     relation: RelationExpr,
+    /// Whether the role lacks `SELECT` on a table below `relation`.
+    has_hidden_rows: bool,
     /// The values of the session that the query reads.
     pub context_values: Vec<ContextValue>,
     /// Planned on first use, because only transactions that write need them.
@@ -35,7 +38,7 @@ pub(crate) struct BoundQuery {
 
 impl ClockPlan {
     /// Returns `None` if the unoptimized `relation`, followed by `finishing`, at most passes the value of `mz_now()` on.
-    pub fn new(relation: &RelationExpr, finishing: &Finishing, catalog: &Catalog) -> Option<Arc<Self>> {
+    pub fn new(relation: &RelationExpr, finishing: &Finishing, catalog: &Catalog, user: &str) -> Option<Arc<Self>> {
         let mut analysis = Analysis::default();
         let columns = analysis.find_clock_columns(relation);
         let bound_queries = OnceLock::new();
@@ -57,7 +60,8 @@ impl ClockPlan {
                 });
             }
         });
-        Some(Arc::new(Self { relation: relation.clone(), context_values, bound_queries }))
+        let has_hidden_rows = has_hidden_tables(relation, catalog, user);
+        Some(Arc::new(Self { relation: relation.clone(), has_hidden_rows, context_values, bound_queries }))
     }
 
     /// Returns the collections that the query names.
@@ -71,7 +75,11 @@ impl ClockPlan {
     }
 
     fn plan_bound_queries(&self, catalog: &Catalog) -> SqlResult<Vec<BoundQuery>> {
-        let plan = optimize_with_barriers(expand_temporal_views(self.relation.clone(), catalog), catalog);
+        let plan = optimize_with_barriers(
+            expand_temporal_views(self.relation.clone(), catalog),
+            self.has_hidden_rows,
+            catalog,
+        );
         let mut analysis = Analysis::default();
         analysis.find_clock_columns(&plan);
         analysis.check_uses()?;
@@ -86,7 +94,12 @@ impl ClockPlan {
                 limit: Some(ScalarExpr::new_literal(Datum::Int(1))),
                 ..Finishing::new_identity(1)
             };
-            Ok(BoundQuery { comparison, query: PreparedQuery::from_optimized(plan, finishing, catalog)? })
+            // The plan lacks the comparisons with `mz_now()` and all later operators, which can be what hides a row.
+            let hidden_rows = match self.has_hidden_rows {
+                true => HiddenRows::from_collections(plan.list_collections()),
+                false => HiddenRows::default(),
+            };
+            Ok(BoundQuery { comparison, query: PreparedQuery::from_optimized(plan, finishing, hidden_rows, catalog)? })
         };
         analysis.inputs.into_iter().map(plan_query).collect()
     }

@@ -9,6 +9,7 @@ mod clock_plan;
 mod cluster;
 mod executor;
 mod explain;
+mod hidden_rows;
 mod prepared;
 mod source;
 mod transaction;

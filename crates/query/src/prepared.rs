@@ -12,6 +12,7 @@ use tidemark_sql::optimizer::{Analyzer, COLLECTION_ROW_COUNT, optimize, prune_co
 use crate::clock_plan::ClockPlan;
 use crate::executor::{LoweringMode, PrefixJoin, Program, is_produced_in_order, lower_query};
 use crate::explain::{explain_fetches, explain_finishing, explain_plan};
+use crate::hidden_rows::HiddenRows;
 
 /// An optimized and lowered query. It is valid while the collections that it reads and their indexes do not change.
 #[derive(Debug)]
@@ -22,6 +23,7 @@ pub struct PreparedQuery {
     /// The program for transactions that have written one of `collections`, lowered on first use.
     own_writes_program: OnceLock<SqlResult<Arc<Program>>>,
     collections: Vec<CollectionId>,
+    hidden_rows: HiddenRows,
     /// The relations that the statement names and that are not among `collections`, such as plain views.
     pub(crate) inlined_relations: Vec<CollectionId>,
     system_relations: Vec<String>,
@@ -39,19 +41,32 @@ pub(crate) struct FallbackPlan {
     plan: RelationExpr,
     is_optimized: bool,
     finishing: Finishing,
+    hidden_rows: HiddenRows,
     next_attempt: Option<Arc<Self>>,
     query: OnceLock<SqlResult<PreparedQuery>>,
 }
 
 impl FallbackPlan {
-    fn new(plan: RelationExpr, finishing: &Finishing, next_attempt: Option<Arc<Self>>) -> Self {
-        Self { plan, is_optimized: true, finishing: finishing.clone(), next_attempt, query: OnceLock::new() }
+    fn new(
+        plan: RelationExpr,
+        finishing: &Finishing,
+        hidden_rows: &HiddenRows,
+        next_attempt: Option<Arc<Self>>,
+    ) -> Self {
+        Self {
+            plan,
+            is_optimized: true,
+            finishing: finishing.clone(),
+            hidden_rows: hidden_rows.clone(),
+            next_attempt,
+            query: OnceLock::new(),
+        }
     }
 
     pub(crate) fn get_query(&self, catalog: &Catalog) -> SqlResult<&PreparedQuery> {
         let prepare_query = || {
             let plan = if self.is_optimized { self.plan.clone() } else { optimize(self.plan.clone(), catalog) };
-            let query = PreparedQuery::from_optimized(plan, self.finishing.clone(), catalog)?;
+            let query = PreparedQuery::from_optimized(plan, self.finishing.clone(), self.hidden_rows.clone(), catalog)?;
             Ok(PreparedQuery { next_attempt: self.next_attempt.clone(), ..query })
         };
         self.query.get_or_init(prepare_query).as_ref().map_err(Clone::clone)
@@ -59,8 +74,8 @@ impl FallbackPlan {
 }
 
 impl PreparedQuery {
-    /// Plans the unoptimized `relation`, followed by `finishing`.
-    pub fn new(relation: RelationExpr, mut finishing: Finishing, catalog: &Catalog) -> SqlResult<Self> {
+    /// Plans the unoptimized `relation`, followed by `finishing`, for the role `user`.
+    pub fn new(relation: RelationExpr, mut finishing: Finishing, catalog: &Catalog, user: &str) -> SqlResult<Self> {
         // The result columns come first, followed by those that only the sort reads.
         let mut columns = finishing.project.clone();
         finishing.project = (0..columns.len()).collect();
@@ -71,10 +86,12 @@ impl PreparedQuery {
             });
         }
         let relation = relation.project(columns);
-        let clock_plan = ClockPlan::new(&relation, &finishing, catalog);
-        let gated_plan = gate_subqueries(&relation)
-            .map(|plan| Arc::new(FallbackPlan { is_optimized: false, ..FallbackPlan::new(plan, &finishing, None) }));
-        let query = Self::from_optimized(optimize(relation, catalog), finishing, catalog)?;
+        let clock_plan = ClockPlan::new(&relation, &finishing, catalog, user);
+        let hidden_rows = HiddenRows::new(&relation, catalog, user);
+        let gated_plan = gate_subqueries(&relation).map(|plan| {
+            Arc::new(FallbackPlan { is_optimized: false, ..FallbackPlan::new(plan, &finishing, &hidden_rows, None) })
+        });
+        let query = Self::from_optimized(optimize(relation, catalog), finishing, hidden_rows, catalog)?;
         Ok(Self { clock_plan, gated_plan, ..query.add_prefix_attempts(catalog)? })
     }
 
@@ -87,15 +104,16 @@ impl PreparedQuery {
             return Ok(self);
         }
         let mut plans = join.build_attempts();
-        let first = Self::from_optimized(plans.remove(0), self.finishing.clone(), catalog)?;
+        let first = Self::from_optimized(plans.remove(0), self.finishing.clone(), self.hidden_rows.clone(), catalog)?;
         // Without an index each attempt is a scan, which pays only if the whole join would transfer many rows.
         let is_indexed = first.program.list_fetches().any(|(_, fetch)| fetch.access.is_ordered());
         if !join.is_recursive() && !is_indexed && row_count < COLLECTION_ROW_COUNT / 100.0 {
             return Ok(self);
         }
         let later_plans = plans.into_iter().chain([self.plan]);
-        let next_attempt =
-            later_plans.rfold(None, |next, plan| Some(Arc::new(FallbackPlan::new(plan, &self.finishing, next))));
+        let next_attempt = later_plans.rfold(None, |next, plan| {
+            Some(Arc::new(FallbackPlan::new(plan, &self.finishing, &self.hidden_rows, next)))
+        });
         Ok(Self { next_attempt, ..first })
     }
 
@@ -103,11 +121,12 @@ impl PreparedQuery {
     pub(crate) fn from_optimized(
         mut plan: RelationExpr,
         mut finishing: Finishing,
+        hidden_rows: HiddenRows,
         catalog: &Catalog,
     ) -> SqlResult<Self> {
         if is_produced_in_order(&plan, &finishing.order) {
             finishing.order.clear();
-            plan = prune_columns(plan.project(finishing.project.clone()));
+            plan = prune_columns(plan.project(finishing.project.clone()), catalog);
         }
         let mut system_relations = BTreeSet::new();
         plan.visit(&mut |operator| {
@@ -116,7 +135,13 @@ impl PreparedQuery {
             }
         });
         Ok(Self {
-            program: Arc::new(lower_query(plan.clone(), finishing.clone(), catalog, LoweringMode::Pushdown)?),
+            program: Arc::new(lower_query(
+                plan.clone(),
+                finishing.clone(),
+                catalog,
+                LoweringMode::Pushdown,
+                &hidden_rows,
+            )?),
             own_writes_program: OnceLock::new(),
             collections: plan.list_collections().into_iter().collect(),
             system_relations: system_relations.into_iter().collect(),
@@ -124,6 +149,7 @@ impl PreparedQuery {
             clock_plan: None,
             gated_plan: None,
             next_attempt: None,
+            hidden_rows,
             plan,
             finishing,
         })
@@ -162,8 +188,10 @@ impl PreparedQuery {
         if !has_own_writes {
             return Ok(&self.program);
         }
-        let lower =
-            || lower_query(self.plan.clone(), self.finishing.clone(), catalog, LoweringMode::OwnWrites).map(Arc::new);
+        let lower = || {
+            lower_query(self.plan.clone(), self.finishing.clone(), catalog, LoweringMode::OwnWrites, &self.hidden_rows)
+                .map(Arc::new)
+        };
         self.own_writes_program.get_or_init(lower).as_ref().map_err(Clone::clone)
     }
 }

@@ -16,6 +16,7 @@ use tidemark_sql::optimizer::optimize_subset;
 use tidemark_store::Selection;
 
 use crate::executor::{LoweringMode, Program, execute_program, lower_query};
+use crate::hidden_rows::HiddenRows;
 use crate::{KeyedPeek, ReadSource, StatementContext, Transaction};
 
 /// Returns the unoptimized plan of `collection` if it is a materialized view.
@@ -31,7 +32,8 @@ pub(crate) fn plan_definition(
     mode: LoweringMode,
 ) -> SqlResult<Arc<Program>> {
     let plan = optimize_subset(definition.clone(), predicates, catalog);
-    lower_query(plan, Finishing::new_identity(definition.get_arity()), catalog, mode).map(Arc::new)
+    lower_query(plan, Finishing::new_identity(definition.get_arity()), catalog, mode, &HiddenRows::default())
+        .map(Arc::new)
 }
 
 /// Runs a program of [`plan_definition`] with the parameters of `context` and the writes of `transaction`.

@@ -68,7 +68,12 @@ fn compile_statement(catalog: &mut Catalog, text: &str) -> SqlResult<()> {
             Plan::Ddl(ddl) => catalog.apply_all(&ddl.operations, 1)?,
             Plan::Select(select) => {
                 assert_columns_exist(&select.relation);
-                tidemark_query::PreparedQuery::new(select.relation, select.finishing, catalog)?;
+                tidemark_query::PreparedQuery::new(
+                    select.relation,
+                    select.finishing,
+                    catalog,
+                    tidemark_catalog::DEFAULT_ROLE,
+                )?;
             }
             _ => {}
         }

@@ -25,6 +25,9 @@ use crate::StatementContext;
 
 /// A row costs a dataflow operator about this many times what it costs a pipeline stage.
 const OPERATOR_COST_FACTOR: usize = 4;
+/// The memory limit of a program with hidden rows is raised by a random amount, up to the limit divided by this. With an
+/// exact limit, a role could fill the memory until one hidden row that passes its predicate gives 53200.
+const LIMIT_JITTER_DIVISOR: usize = 8;
 
 /// The state of one execution. It borrows nothing, so that it can move to the pool.
 #[derive(Default)]
@@ -88,11 +91,15 @@ impl Execution {
             })?;
             slots[*slot] = rows.iter().map(|row| (&**row, 1)).collect();
         }
+        let jitter_bytes = match program.has_hidden_rows {
+            true => rand::random_range(0..=context.memory_limit_bytes / LIMIT_JITTER_DIVISOR),
+            false => 0,
+        };
         Ok(Self {
             parameters,
             slots,
             used_bytes: 0,
-            limit_bytes: context.memory_limit_bytes,
+            limit_bytes: context.memory_limit_bytes.saturating_add(jitter_bytes),
             reservation: MemoryReservation::default(),
             round_index: 0,
             step_index: 0,
@@ -121,7 +128,12 @@ impl Execution {
             limit_bytes: self.limit_bytes,
             reservation: &self.reservation,
         };
-        let mut runner = StepRunner { parameters: &parameters, slots: &mut self.slots, memory };
+        let mut runner = StepRunner {
+            parameters: &parameters,
+            slots: &mut self.slots,
+            memory,
+            has_hidden_rows: program.has_hidden_rows,
+        };
         for step in &rounds[self.round_index].steps[self.step_index..] {
             runner.run_step(step)?;
             self.step_index += 1;
@@ -144,6 +156,7 @@ struct StepRunner<'a> {
     parameters: &'a [Datum<'a>],
     slots: &'a mut [RowBatch],
     memory: MemoryAccount<'a>,
+    has_hidden_rows: bool,
 }
 
 impl StepRunner<'_> {
@@ -186,7 +199,9 @@ impl StepRunner<'_> {
     }
 
     fn run_pipeline(&mut self, pipeline: &Pipeline, reduction: Reduction) -> SqlResult<RowBatch> {
-        pipeline.run(self.slots, self.parameters, reduction, self.memory)
+        // Otherwise a slow constant would take its time only if a hidden row passes the predicates before it.
+        let bound = self.has_hidden_rows.then(|| pipeline.bind_filters(self.parameters));
+        bound.as_ref().unwrap_or(pipeline).run(self.slots, self.parameters, reduction, self.memory)
     }
 
     fn evaluate_values(&mut self, values: &[Vec<ScalarExpr>]) -> SqlResult<RowBatch> {

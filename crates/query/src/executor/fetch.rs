@@ -43,6 +43,8 @@ pub(crate) struct Fetch {
     pub(super) limit: Option<RowLimit>,
     /// A filter on stored rows that every row passes that affects the result.
     pub(super) read_filter: Mfp,
+    /// Whether the fetch counts as a read of all rows, because conflicts by its filter or keys would reveal hidden ones.
+    pub(crate) reads_whole_table: bool,
     /// The predicates that read no column.
     pub(super) constant_predicates: Vec<ScalarExpr>,
     pub(super) output: Slot,

@@ -21,6 +21,7 @@ use super::order::{contains_negation, is_produced_in_order};
 use super::prefix_join::find_prefix_length;
 use super::program::{Operation, Program, Recursion, Round, Slot, Step};
 use super::stream::Stream;
+use crate::hidden_rows::HiddenRows;
 
 /// What a program is used for, which limits what workers may evaluate.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,6 +79,7 @@ impl<'a> Hints<'a> {
 pub(super) struct Lowering<'a> {
     pub(super) catalog: &'a Catalog,
     pub(super) mode: LoweringMode,
+    pub(super) hidden_rows: &'a HiddenRows,
     analyzer: Analyzer<'a>,
     /// The steps in dependency order.
     steps: Vec<Step>,
@@ -96,11 +98,13 @@ pub(crate) fn lower_query(
     mut finishing: Finishing,
     catalog: &Catalog,
     mode: LoweringMode,
+    hidden_rows: &HiddenRows,
 ) -> SqlResult<Program> {
     let (parameter_count, context_values) = replace_context_values(&mut plan, &mut finishing);
     let mut lowering = Lowering {
         catalog,
         mode,
+        hidden_rows,
         analyzer: Analyzer::new(catalog),
         steps: Vec::new(),
         fetches: Vec::new(),
@@ -119,7 +123,16 @@ pub(crate) fn lower_query(
     steps.into_iter().for_each(|step| rounds[slot_rounds[step.output]].steps.push(step));
     fetches.into_iter().for_each(|fetch| rounds[slot_rounds[fetch.output] - 1].fetches.push(fetch));
     let slot_count = slot_rounds.len();
-    Ok(Program { rounds, slot_count, system_slots, parameter_count, context_values, output, finishing })
+    Ok(Program {
+        rounds,
+        slot_count,
+        system_slots,
+        parameter_count,
+        context_values,
+        output,
+        finishing,
+        has_hidden_rows: !hidden_rows.is_empty(),
+    })
 }
 
 /// Turns context values into further parameters, so that an execution never copies an expression.
@@ -184,6 +197,19 @@ impl Lowering<'_> {
             [slot] => slot,
             _ => self.add_step(&inputs.clone(), Operation::Union { inputs, has_negation: false }),
         }
+    }
+
+    /// Returns whether the rows of `slot` depend on no fetch.
+    pub(super) fn is_constant_slot(&self, slot: Slot) -> bool {
+        self.slot_rounds[slot] == 0
+    }
+
+    /// Returns whether `slot` can have rows that a barrier hides from the role.
+    pub(super) fn may_have_hidden_rows(&self, slot: Slot) -> bool {
+        let is_hidden = |fetch: &Fetch| self.hidden_rows.collections.contains(&fetch.item.id);
+        !self.hidden_rows.is_empty()
+            && !self.is_constant_slot(slot)
+            && self.fetches.iter().find(|fetch| fetch.output == slot).is_none_or(is_hidden)
     }
 
     /// Adds `fetch` and assigns its output slot.
@@ -304,7 +330,7 @@ impl Lowering<'_> {
         let stream = self.lower_plan(right, &Hints { restriction, limit: None })?;
         let is_small = self.analyzer.estimate_rows(right) <= 1.0;
         // A join evaluates its keys before the filters that it takes over.
-        let allows_filter = is_small && !keys.iter().any(|key| key.right.can_fail());
+        let allows_filter = is_small && self.hidden_rows.is_empty() && !keys.iter().any(|key| key.right.can_fail());
         Ok(if stream.is_joinable(allows_filter) { stream } else { self.restart_stream(stream) })
     }
 

@@ -10,6 +10,7 @@ use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowRef, SqlError, SqlResult, SqlState};
 
 use super::budget::MemoryAccount;
+use super::execution::bind_parameters;
 use super::join_table::JoinTable;
 use super::program::Slot;
 use super::scratch::{Scratch, use_scratch};
@@ -108,6 +109,21 @@ impl Sink<'_> {
 }
 
 impl Pipeline {
+    /// Returns a copy in whose filters the functions of `parameters` are evaluated.
+    pub(super) fn bind_filters(&self, parameters: &[Datum<'_>]) -> Self {
+        let mut pipeline = self.clone();
+        for stage in &mut pipeline.stages {
+            if let Stage::Filter(predicates) | Stage::Join(JoinStage { residual: predicates, .. }) = stage {
+                predicates.iter_mut().for_each(|predicate| bind_parameters(predicate, parameters));
+            }
+            if let Stage::Join(join) = stage {
+                let operands = join.keys.iter_mut().flat_map(|key| [&mut key.left, &mut key.right]);
+                operands.for_each(|operand| bind_parameters(operand, parameters));
+            }
+        }
+        pipeline
+    }
+
     /// Runs the pipeline and applies `reduction` to its rows.
     pub(super) fn run(
         &self,

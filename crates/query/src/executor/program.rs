@@ -23,6 +23,8 @@ pub(crate) struct Program {
     pub(super) context_values: Vec<ContextValue>,
     pub(super) output: Slot,
     pub(super) finishing: Finishing,
+    /// Whether a slot can have rows that the role may not see.
+    pub(super) has_hidden_rows: bool,
 }
 
 /// Local steps, followed by the fetches that they enable.

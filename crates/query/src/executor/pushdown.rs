@@ -297,6 +297,9 @@ impl<'a> Lowering<'a> {
             (Access::Keys(lookup), _, Some(restriction)) => self.resolve_joined_parts(&mut lookup.parts, restriction),
             _ => None,
         };
+        let has_constant_keys = key_slot.is_none_or(|slot| self.is_constant_slot(slot))
+            && matches!(&access, Access::Keys(lookup) if *lookup.columns == *item.get_key_columns());
+        let has_hidden_rows = self.hidden_rows.unfiltered_collections.contains(&collection);
         Ok(Fetch {
             item: item.clone(),
             access,
@@ -306,6 +309,7 @@ impl<'a> Lowering<'a> {
             plan_has_parameters: false,
             limit: None,
             read_filter: if item.as_table().is_some() { extract_filter(mfp).project([]) } else { Mfp::default() },
+            reads_whole_table: item.as_table().is_some() && has_hidden_rows && !has_constant_keys,
             constant_predicates: mfp
                 .predicates
                 .iter()
@@ -319,7 +323,8 @@ impl<'a> Lowering<'a> {
     /// Finds or adds the slot that supplies the joined `parts`, and points them at its columns.
     ///
     /// If the keys are columns of one fetched input, the lookup waits only for that input and not for
-    /// the joins between. It may then look up keys that those joins would have discarded.
+    /// the joins between. It may then look up keys that those joins would have discarded, so the input must have
+    /// no hidden row.
     fn resolve_joined_parts(&mut self, parts: &mut [KeyPart], restriction: &Restriction<'_>) -> Option<Slot> {
         let mut joined: Vec<&mut usize> = Vec::new();
         let mut needs_padding = false;
@@ -335,6 +340,7 @@ impl<'a> Lowering<'a> {
         let keys: Vec<ScalarExpr> = joined.iter().map(|key_index| restriction.keys[**key_index].left.clone()).collect();
         let columns: Option<Vec<usize>> = keys.iter().map(ScalarExpr::as_column).collect();
         let origin = columns.and_then(|columns| restriction.left.find_origin(&columns, needs_padding));
+        let origin = origin.filter(|(slot, _)| !self.may_have_hidden_rows(*slot));
         let (slot, columns) = origin.unwrap_or_else(|| {
             let arity = restriction.left.get_arity();
             let stream = restriction.left.clone().map(&keys).project(arity..arity + keys.len());

@@ -299,7 +299,11 @@ impl Transaction {
         peeks: &[Peek],
         timestamp: Timestamp,
     ) {
-        self.reads.lock().add_peeks(&fetch.item, peeks, timestamp, || fetch.bind_read_filter(parameters, slots));
+        let mut reads = self.reads.lock();
+        if fetch.reads_whole_table {
+            reads.add_table(&fetch.item);
+        }
+        reads.add_peeks(&fetch.item, peeks, timestamp, || fetch.bind_read_filter(parameters, slots));
     }
 
     /// Returns whether the reads that follow must be recorded and merged with own writes.

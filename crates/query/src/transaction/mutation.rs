@@ -56,7 +56,7 @@ pub struct MutationResult {
 
 impl PreparedMutation {
     /// Plans an `INSERT`.
-    pub fn new_insert(plan: InsertPlan, catalog: &Catalog) -> SqlResult<Self> {
+    pub fn new_insert(plan: InsertPlan, catalog: &Catalog, user: &str) -> SqlResult<Self> {
         Self::new(
             plan.table,
             MutationKind::Insert(plan.on_conflict),
@@ -64,19 +64,20 @@ impl PreparedMutation {
             plan.finishing,
             plan.returning,
             catalog,
+            user,
         )
     }
 
     /// Plans an `UPDATE`.
-    pub fn new_update(plan: UpdatePlan, catalog: &Catalog) -> SqlResult<Self> {
+    pub fn new_update(plan: UpdatePlan, catalog: &Catalog, user: &str) -> SqlResult<Self> {
         let finishing = Finishing::new_identity(plan.selection.get_arity());
-        Self::new(plan.table, MutationKind::Update, plan.selection, finishing, plan.returning, catalog)
+        Self::new(plan.table, MutationKind::Update, plan.selection, finishing, plan.returning, catalog, user)
     }
 
     /// Plans a `DELETE`.
-    pub fn new_delete(plan: DeletePlan, catalog: &Catalog) -> SqlResult<Self> {
+    pub fn new_delete(plan: DeletePlan, catalog: &Catalog, user: &str) -> SqlResult<Self> {
         let finishing = Finishing::new_identity(plan.selection.get_arity());
-        Self::new(plan.table, MutationKind::Delete, plan.selection, finishing, plan.returning, catalog)
+        Self::new(plan.table, MutationKind::Delete, plan.selection, finishing, plan.returning, catalog, user)
     }
 
     fn new(
@@ -86,8 +87,9 @@ impl PreparedMutation {
         finishing: Finishing,
         returning: Vec<ScalarExpr>,
         catalog: &Catalog,
+        user: &str,
     ) -> SqlResult<Self> {
-        Ok(Self { table, kind, query: PreparedQuery::new(rows, finishing, catalog)?, returning })
+        Ok(Self { table, kind, query: PreparedQuery::new(rows, finishing, catalog, user)?, returning })
     }
 
     /// See [`PreparedQuery::set_named_relations`].

@@ -72,6 +72,13 @@ impl ReadSet {
         }
     }
 
+    /// Records all rows of the table `item`.
+    pub(super) fn add_table(&mut self, item: &Item) {
+        for index in 0..item.get_partition_count() {
+            mark_whole(self.get_partition_mut(PartitionId::new(item.id, index)));
+        }
+    }
+
     fn get_partition_mut(&mut self, partition: PartitionId) -> &mut PartitionReads {
         self.tables.entry(partition).or_insert_with(|| PartitionReads::new(partition))
     }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_catalog::{Catalog, CatalogOp};
+use tidemark_catalog::{Catalog, CatalogOp, DEFAULT_ROLE};
 use tidemark_dataplane::evaluate_peek;
 use tidemark_expr::ContextValue;
 use tidemark_protocol::peek::Peek;
@@ -19,6 +19,8 @@ use tidemark_store::{Change, Partition};
 pub struct Database {
     pub catalog: Catalog,
     pub memory_limit_bytes: usize,
+    /// The role for which bound statements are planned.
+    pub user: &'static str,
     partitions: HashMap<PartitionId, Arc<Partition>>,
     timestamp: Timestamp,
     wait_report: WaitReport,
@@ -52,6 +54,7 @@ impl Database {
         let mut database = Self {
             catalog,
             memory_limit_bytes: 1 << 30,
+            user: DEFAULT_ROLE,
             partitions: HashMap::new(),
             timestamp: 1,
             wait_report: WaitReport::default(),
@@ -70,7 +73,7 @@ impl Database {
 
     fn prepare_query(&self, sql: &str) -> PreparedQuery {
         let Plan::Select(plan) = self.bind_statement(sql) else { panic!("{sql} is no query") };
-        PreparedQuery::new(plan.relation, plan.finishing, &self.catalog).unwrap()
+        PreparedQuery::new(plan.relation, plan.finishing, &self.catalog, self.user).unwrap()
     }
 
     pub fn explain_query(&self, sql: &str) -> Vec<String> {
@@ -102,12 +105,12 @@ impl Database {
         let (catalog, context) = (&self.catalog, self.begin_statement(parameters));
         let mutation = match self.bind_statement(sql) {
             Plan::Select(plan) => {
-                let query = PreparedQuery::new(plan.relation, plan.finishing, catalog)?;
+                let query = PreparedQuery::new(plan.relation, plan.finishing, catalog, self.user)?;
                 return Ok(format_rows(transaction.execute_query(&query, &context, self).await?));
             }
-            Plan::Insert(plan) => PreparedMutation::new_insert(plan, catalog)?,
-            Plan::Update(plan) => PreparedMutation::new_update(plan, catalog)?,
-            Plan::Delete(plan) => PreparedMutation::new_delete(plan, catalog)?,
+            Plan::Insert(plan) => PreparedMutation::new_insert(plan, catalog, self.user)?,
+            Plan::Update(plan) => PreparedMutation::new_update(plan, catalog, self.user)?,
+            Plan::Delete(plan) => PreparedMutation::new_delete(plan, catalog, self.user)?,
             other => panic!("unexpected plan {other:?}"),
         };
         Ok(format_rows(transaction.execute_mutation(&mutation, &context, self).await?.returning))

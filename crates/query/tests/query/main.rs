@@ -1,6 +1,7 @@
 //! Tests of planning and execution against in-memory partitions.
 
 mod database;
+mod hidden_rows;
 mod indexes;
 mod limits;
 mod plans;

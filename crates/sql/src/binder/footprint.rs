@@ -257,7 +257,7 @@ impl Resolution {
             Some(Relation::Item(item)) => Self::Item {
                 has_privileges: ITEM_PRIVILEGES
                     .map(|privilege| catalog.check_item_privilege(&context.user.name, item, privilege).is_ok()),
-                hidden_tables: if is_plain_view(item) {
+                hidden_tables: if is_plain_view(item) || catalog.is_temporal(item.id) {
                     catalog.list_hidden_tables(&context.user.name, item.id)
                 } else {
                     Vec::new()

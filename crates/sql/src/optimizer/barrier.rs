@@ -1,14 +1,20 @@
 //! Predicate pushdown into a plan whose discarded rows must not cause errors.
 //!
 //! Invariant: whether a statement fails, and with which error, does not depend on how a predicate above the barrier
-//! evaluates on a row that is discarded below it.
+//! evaluates on a row that is discarded below it. That includes a timeout, so a predicate that can be slow stays above.
 
 use tidemark_expr::clock::uses_mz_now;
-use tidemark_expr::{Function, JoinKind, RelationExpr, ScalarExpr};
+use tidemark_expr::{Comparison, Function, JoinKind, RelationExpr, ScalarExpr};
 
 use super::predicates::{Pushdown, has_conversion};
 use super::properties::trace_column;
-use super::scalar::Constraint;
+use super::scalar::{Constraint, is_constant};
+
+/// The largest literal that any function may get below a barrier. It covers usual patterns and lists, and bounds the work of
+/// `LIKE`, `btrim` or `@>` for each byte of a stored value.
+const MAX_LITERAL_BYTES: usize = 256;
+/// The functions whose work and result are bounded by the size of their first argument.
+const LOOKUP_FUNCTIONS: [&str; 4] = ["->", "?", "^@", "starts_with"];
 
 impl Pushdown<'_> {
     /// Returns a plan for the rows of `plan` that pass `comparisons`, which compare its columns with constants.
@@ -32,12 +38,38 @@ impl Pushdown<'_> {
 
     /// Returns a plan for the rows of the barrier around `input` that pass `predicates`.
     pub(super) fn push_into_barrier(&mut self, input: RelationExpr, predicates: Vec<ScalarExpr>) -> RelationExpr {
-        if !self.keeps_barriers {
-            return self.push_through_barrier(input, predicates, Self::push_predicates);
+        let is_single_scan = is_single_scan(&input);
+        let (pushed, remaining) = predicates.into_iter().partition(|predicate| match predicate {
+            _ if self.pushes_only_keys => self.is_key_equality(&input, predicate),
+            _ if self.keeps_barriers && uses_mz_now(predicate) => false,
+            _ => is_single_scan || is_cheap_predicate(predicate),
+        });
+        let plan = self.push_through_barrier(input, pushed, Self::push_predicates);
+        if self.keeps_barriers { plan.add_barrier() } else { plan }.filter(remaining)
+    }
+
+    /// Returns whether `predicate` equates a key column of `plan` with one or more constants.
+    fn is_key_equality(&self, plan: &RelationExpr, predicate: &ScalarExpr) -> bool {
+        matches!(
+            Constraint::from_predicate(predicate),
+            Some((ScalarExpr::Column(column), Constraint::Compare(Comparison::Eq, _) | Constraint::InArray(_)))
+                if self.is_key_column(plan, *column)
+        )
+    }
+
+    /// Returns whether `column` of `plan` copies a column of a collection's key or of a group key.
+    fn is_key_column(&self, plan: &RelationExpr, column: usize) -> bool {
+        match plan {
+            RelationExpr::Get { .. } | RelationExpr::Reduce { .. } => {
+                self.analyzer.find_unique_key(plan).is_some_and(|key| key.contains(&column))
+            }
+            RelationExpr::TopK { group_key, .. } => group_key.contains(&column),
+            RelationExpr::Join { inputs, .. } => {
+                let mut origins = inputs.iter().flat_map(|input| std::iter::repeat(input).zip(0..input.get_arity()));
+                origins.nth(column).is_some_and(|(input, column)| self.is_key_column(input, column))
+            }
+            _ => trace_column(plan, column).is_some_and(|origin| self.is_key_column(origin.input, origin.column)),
         }
-        let (remaining, pushed) = predicates.into_iter().partition(uses_mz_now);
-        let input = Box::new(self.push_through_barrier(input, pushed, Self::push_predicates));
-        RelationExpr::Barrier { input }.filter(remaining)
     }
 
     /// Passes the `predicates` that cannot fail to `push`, and applies the others to the rows of `plan`.
@@ -133,6 +165,45 @@ impl Pushdown<'_> {
     }
 }
 
+/// Returns whether the work of `predicate` for one row is at most linear in the size of the statement and its constants.
+fn is_cheap_predicate(predicate: &ScalarExpr) -> bool {
+    is_cheap_operand(Constraint::from_predicate(predicate).map_or(predicate, |(subject, _)| subject))
+}
+
+/// A constant is evaluated once for each execution, whatever the rows are.
+fn is_cheap_operand(operand: &ScalarExpr) -> bool {
+    is_constant(operand) || has_bounded_cost(operand)
+}
+
+/// Returns whether no choice of constants makes a node of `expression` slow or its result large.
+fn has_bounded_cost(expression: &ScalarExpr) -> bool {
+    match expression {
+        ScalarExpr::Column(_) => true,
+        ScalarExpr::Literal(row) => row.as_bytes().len() <= MAX_LITERAL_BYTES,
+        ScalarExpr::Context(_) => uses_mz_now(expression),
+        ScalarExpr::And(operands) | ScalarExpr::Or(operands) => operands.iter().all(is_cheap_operand),
+        ScalarExpr::Coalesce(operands) => operands.iter().all(has_bounded_cost),
+        ScalarExpr::If { condition, then, otherwise } => {
+            is_cheap_operand(condition) && has_bounded_cost(then) && has_bounded_cost(otherwise)
+        }
+        ScalarExpr::Call { function, arguments } => match (function, arguments.as_slice()) {
+            // A comparison ends with its shorter operand.
+            (Function::Compare(_) | Function::IsNotDistinct, _) => arguments.iter().all(is_cheap_operand),
+            (
+                Function::Any(operator) | Function::All(operator),
+                [subject, ScalarExpr::Call { function: Function::MakeArray, arguments: elements }],
+            ) if matches!(**operator, Function::Compare(_)) => {
+                has_bounded_cost(subject) && elements.iter().all(is_cheap_operand)
+            }
+            (Function::Builtin(builtin), [subject, key]) if LOOKUP_FUNCTIONS.contains(&builtin.get_name()) => {
+                has_bounded_cost(subject) && is_cheap_operand(key)
+            }
+            _ => arguments.iter().all(has_bounded_cost),
+        },
+        _ => false,
+    }
+}
+
 /// Returns whether `expression` can tell values apart that an operator of `input` treats as one.
 fn can_split_group(expression: &ScalarExpr, input: &RelationExpr) -> bool {
     use RelationExpr::{Distinct, Reduce, TopK, Window};
@@ -146,7 +217,7 @@ fn can_split_group(expression: &ScalarExpr, input: &RelationExpr) -> bool {
 }
 
 /// Returns whether `plan` only filters one collection, and then maps and projects its rows.
-fn is_single_scan(plan: &RelationExpr) -> bool {
+pub fn is_single_scan(plan: &RelationExpr) -> bool {
     match plan {
         RelationExpr::Map { input, .. } | RelationExpr::Project { input, .. } => is_single_scan(input),
         _ => is_filtered_collection(plan),

@@ -5,7 +5,7 @@
 //!
 //! An optimized plan has no `Barrier` and no n-ary `Join`: inner joins are left-deep trees of `BinaryJoin`, in
 //! execution order. Within the bounds of `growth`, each predicate sits on the lowest operator that has its columns. No
-//! operator produces a column that nothing reads. `Let` identifiers are unique.
+//! operator produces a column that nothing reads or breaks ties by. `Let` identifiers are unique.
 
 mod aggregates;
 mod barrier;
@@ -26,6 +26,7 @@ mod stages;
 use tidemark_catalog::Catalog;
 use tidemark_expr::{RelationExpr, ScalarExpr};
 
+pub use barrier::is_single_scan;
 pub(crate) use bindings::is_correlated_input;
 pub use failures::can_operator_fail;
 pub use failures::{can_plan_fail, copies_stored_column};
@@ -59,9 +60,12 @@ pub fn optimize_subset(definition: RelationExpr, comparisons: Vec<ScalarExpr>, c
 
 /// Like [`optimize`], but keeps each `Barrier` below the comparisons with `mz_now()` that were above it. The input of such
 /// a comparison then has no hidden row.
-pub fn optimize_with_barriers(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
+///
+/// The comparisons below a barrier do see hidden rows. With `has_hidden_rows`, the reader can select those only by key.
+pub fn optimize_with_barriers(plan: RelationExpr, has_hidden_rows: bool, catalog: &Catalog) -> RelationExpr {
     run_passes(plan, catalog, false, |pushdown, plan| {
         pushdown.keeps_barriers = true;
+        pushdown.pushes_only_keys = has_hidden_rows;
         pushdown.push_predicates(plan, Vec::new())
     })
 }
@@ -80,7 +84,7 @@ fn run_passes(
     plan.visit_mut(&mut aggregates::align_collecting_aggregates);
     maps::postpone_all_maps(&mut plan, &gates);
     let plan = push(&mut predicates::Pushdown::new(catalog, &correlated_inputs), plan);
-    let mut plan = projections::prune_columns(plan);
+    let mut plan = projections::prune_columns(plan, catalog);
     plan.visit_mut(&mut simplify::simplify_operator);
     if narrows_gates && !gates.is_empty() {
         gates::narrow_gates(&mut plan, &gates);

@@ -28,6 +28,8 @@ pub(super) struct Pushdown<'a> {
     pub(super) budget: CopyBudget,
     /// Whether each `Barrier` remains, with the comparisons of `mz_now()` that were above it.
     pub(super) keeps_barriers: bool,
+    /// Whether only equalities of key columns with constants pass a `Barrier`.
+    pub(super) pushes_only_keys: bool,
 }
 
 /// Returns whether `expression` has a cast or a function of a column, which can tell `1.0` from `1.00`.
@@ -41,7 +43,13 @@ pub(super) fn has_conversion(expression: &ScalarExpr) -> bool {
 impl<'a> Pushdown<'a> {
     pub(super) fn new(catalog: &'a Catalog, correlated_inputs: &'a HashSet<LocalId>) -> Self {
         let budget = CopyBudget::new(MAX_PUSHED_NODE_COUNT);
-        Self { analyzer: Analyzer::new(catalog), correlated_inputs, budget, keeps_barriers: false }
+        Self {
+            analyzer: Analyzer::new(catalog),
+            correlated_inputs,
+            budget,
+            keeps_barriers: false,
+            pushes_only_keys: false,
+        }
     }
 
     /// Returns a plan for the rows of `plan` that pass `predicates`.

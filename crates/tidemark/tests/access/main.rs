@@ -6,6 +6,7 @@ mod common;
 mod concurrent_ddl;
 mod connections;
 mod ddl_transactions;
+mod hidden_rows;
 mod identifiers;
 mod passwords;
 mod replaced_views;

@@ -4,6 +4,7 @@
 mod common;
 mod gated_views;
 mod template_comparison;
+mod tied_rows;
 
 use std::path::Path;
 

@@ -1,0 +1,128 @@
+//! The timeouts, conflicts and errors of a role do not depend on whether a hidden row passes its predicates.
+
+use std::time::Duration;
+
+use tokio_postgres::Client;
+
+use crate::common::{TestCluster, query_integer, query_rows};
+use crate::{connect_as, fetch_result};
+
+/// Queries for the first invoice. The second one is hidden.
+const DEFINITIONS: [&str; 4] = [
+    "SELECT i.id, amount, memo FROM invoices i JOIN accounts a ON a.id = account WHERE role_name = 'customer'",
+    "SELECT id, amount, memo FROM invoices WHERE account IN (SELECT id FROM accounts WHERE role_name = 'customer')",
+    "SELECT id, amount, memo FROM invoices GROUP BY id, amount, memo HAVING max(account) = 1",
+    "SELECT id, amount, memo FROM invoices WHERE due < mz_now()",
+];
+const FILTER_DEFINITION: &str = "SELECT id, amount, memo FROM invoices WHERE account = 1";
+
+/// Returns a cluster with the connections of a superuser and of `customer`.
+async fn start_cluster() -> (TestCluster, Client, Client) {
+    let cluster = TestCluster::start_small();
+    let superuser = cluster.connect(0).await;
+    let schema = "CREATE USER customer;
+        CREATE TABLE invoices (id int PRIMARY KEY, account int, amount int, memo text, due bigint)
+            PARTITION BY HASH (id) PARTITIONS 2;
+        CREATE TABLE accounts (id int PRIMARY KEY, role_name text);
+        CREATE TABLE guesses (amount int PRIMARY KEY); CREATE TABLE receipts (id int);
+        INSERT INTO accounts VALUES (1, 'customer'), (2, 'other'); INSERT INTO guesses VALUES (700);
+        INSERT INTO invoices VALUES (1, 1, 10, '', 0), (2, 2, 700, '', 9000000000000);
+        GRANT ALL ON guesses, receipts TO customer";
+    query_rows(&superuser, schema).await;
+    let customer = connect_as(&cluster, "customer").await;
+    (cluster, superuser, customer)
+}
+
+async fn define_view(superuser: &Client, definition: &str) {
+    query_rows(superuser, &format!("CREATE OR REPLACE VIEW own AS {definition}; GRANT SELECT ON own TO customer"))
+        .await;
+}
+
+#[tokio::test]
+async fn a_slow_predicate_sees_no_hidden_row() {
+    let (_cluster, superuser, customer) = start_cluster().await;
+    query_rows(&customer, "SET statement_timeout = '10s'").await;
+    // It takes minutes for the hidden row.
+    let trimmed = "ltrim(CASE WHEN amount = 700 THEN repeat('ü', 900000) END, repeat('ö', 900000) || 'ü')";
+    for definition in DEFINITIONS.into_iter().chain([FILTER_DEFINITION]) {
+        define_view(&superuser, definition).await;
+        for query in [
+            format!("SELECT count(*) FROM own WHERE {trimmed} = 'x'"),
+            format!("SELECT count(id) FROM (VALUES ('x'), ('y')) t (x) LEFT JOIN own ON id = 2 AND {trimmed} = x"),
+        ] {
+            let sql = format!("INSERT INTO receipts VALUES (1); {query}");
+            assert_eq!(fetch_result(&customer, &sql).await, Ok(vec!["0".into()]), "{query} over {definition}");
+        }
+        let plan = query_rows(&customer, "EXPLAIN SELECT memo FROM own WHERE id = 1").await.join("\n");
+        assert!(plan.contains("public.invoices lookup by (id)"), "{plan}");
+    }
+}
+
+/// Returns the result of the commit of a transaction that reads `own` by `predicate` before `write` commits.
+async fn commit_after_write(customer: &Client, predicate: &str, superuser: &Client, write: &str) -> Result<(), String> {
+    query_rows(customer, &format!("BEGIN; SELECT id FROM own WHERE {predicate}; INSERT INTO receipts VALUES (1)"))
+        .await;
+    query_rows(superuser, write).await;
+    fetch_result(customer, "COMMIT").await.map(drop)
+}
+
+#[tokio::test]
+async fn a_conflict_does_not_depend_on_a_hidden_value() {
+    let (_cluster, superuser, customer) = start_cluster().await;
+    let update_invoice = |id| format!("UPDATE invoices SET memo = memo || 'x' WHERE id = {id}");
+    for definition in DEFINITIONS.into_iter().chain([FILTER_DEFINITION]) {
+        define_view(&superuser, definition).await;
+        for write in [&update_invoice(2), "UPDATE accounts SET role_name = role_name || 'x' WHERE id = 2"] {
+            for prefix in ["amount =", "id = 2 AND amount ="] {
+                assert_eq!(
+                    commit_after_write(&customer, &format!("{prefix} 700"), &superuser, write).await,
+                    commit_after_write(&customer, &format!("{prefix} 701"), &superuser, write).await,
+                    "{prefix}, {write}, {definition}"
+                );
+            }
+        }
+        for predicate in ["id = 1", "amount = 10"] {
+            let result = commit_after_write(&customer, predicate, &superuser, &update_invoice(1)).await;
+            assert_eq!(result, Err("40001".into()), "{predicate}, {definition}");
+        }
+        assert_eq!(
+            commit_after_write(&customer, "id = 1", &superuser, &update_invoice(2)).await,
+            Ok(()),
+            "{definition}"
+        );
+    }
+    assert_eq!(commit_after_write(&customer, "amount > 0", &superuser, &update_invoice(2)).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_join_looks_up_no_key_of_a_hidden_row() {
+    let (_cluster, superuser, customer) = start_cluster().await;
+    let sql =
+        "SELECT id FROM own LEFT JOIN guesses g ON g.amount = own.amount AND 1 / (g.amount - 700) = 0 WHERE id = 2";
+    for definition in DEFINITIONS.into_iter().chain([FILTER_DEFINITION]) {
+        define_view(&superuser, definition).await;
+        assert_eq!(fetch_result(&customer, sql).await, Ok(Vec::new()), "{definition}");
+    }
+}
+
+#[tokio::test]
+async fn a_deadline_does_not_depend_on_a_hidden_value() {
+    let (cluster, superuser, customer) = start_cluster().await;
+    let view = format!("CREATE MATERIALIZED VIEW own AS {} AND due < mz_now()", DEFINITIONS[0]);
+    query_rows(&superuser, &format!("{view}; GRANT SELECT ON own TO customer")).await;
+    let sessions = [(customer, 700), (connect_as(&cluster, "customer").await, 701)];
+    let due = query_integer(&superuser, "SELECT mz_now() FROM own").await + 4000;
+    query_rows(&superuser, &format!("UPDATE invoices SET due = {due} WHERE id = 2")).await;
+    let mut precedes_due = Vec::new();
+    for (session, amount) in &sessions {
+        query_rows(session, &format!("BEGIN; SELECT id FROM own WHERE amount = {amount}")).await;
+        precedes_due.push(query_integer(session, "SELECT mz_now()").await <= due);
+        query_rows(session, "INSERT INTO receipts VALUES (1)").await;
+    }
+    while query_integer(&superuser, "SELECT mz_now() FROM own").await <= due {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    for ((session, amount), precedes_due) in sessions.iter().zip(precedes_due) {
+        assert_eq!(fetch_result(session, "COMMIT").await.err(), precedes_due.then(|| "40001".into()), "{amount}");
+    }
+}

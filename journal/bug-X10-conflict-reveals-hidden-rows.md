@@ -1,0 +1,23 @@
+# X10: a conflict shows the rows that a barrier view hides
+
+**Found by** the second independent tester of clients (`barrier_conflict_reveals_hidden_rows.py`).
+
+**How it showed.** A transaction read `WHERE price >= N` from a view and wrote another table. After an update of a hidden row, its commit
+gave 40001 exactly if that row's price was at least N.
+
+**Cause.** The read set had the filter of each fetch, with the role's predicates but without the view's join. It also had the keys
+that the hidden row selected in the view's other tables. The deadline of a temporal view came from the hidden rows that passed, too.
+
+**Fix.** If the role lacks `SELECT` on a table of the view, a fetch below the barrier counts as a read of all partitions of its table, even if
+it sends no peek. There are two exceptions: a view that only filters one table, whose filter is in the read set, and a lookup by constant
+primary keys. The queries that find the deadline push only equalities of key columns below a barrier.
+
+**Rejected.** Removing the role's predicates from the recorded filters leaves the joined keys, and the choice of partitions.
+
+**What remains.** A role that names a primary key learns from 40001 that a row with this key was written meanwhile, and likewise that a
+row with a named key reached a bound of a temporal filter. Closing that makes every lookup conflict with the whole feed.
+
+**Cost.** Such a role's other reads through these views conflict with every change of their tables, as reads of a materialized view do.
+Its deadline is that of the whole temporal view unless it selects by key. Roles that may read the tables are unaffected.
+
+**Tests.** `a_conflict_does_not_depend_on_a_hidden_value` and `a_deadline_does_not_depend_on_a_hidden_value` (access).

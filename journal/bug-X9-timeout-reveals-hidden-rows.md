@@ -1,0 +1,33 @@
+# X9: a timeout shows the rows that a barrier view hides
+
+**Found by** the second independent tester of clients (`barrier_timeout_reveals_hidden_rows.py`).
+
+**How it showed.** `btrim(CASE WHEN price >= N THEN <long text> END, <long text>)` gave 57014 exactly if a hidden price was at least N.
+
+**Cause.** Every predicate that cannot fail moved below the view's join, whatever its cost. Reading the executor showed four more ways
+in which a hidden row reached the role's expressions:
+
+1. A join took its lookup keys from the fetched rows, before the view's filters and joins. A predicate on the role's own table then
+   failed, or was slow, for the row that a hidden value selected. This one needs no timing.
+2. A join with a single-row input evaluated its keys before that input's filter.
+3. The frontend evaluated a function of parameters for each row, so a slow one took its time only if earlier predicates passed.
+4. The memory limit was exact, so one fetched hidden row could decide about 53200.
+
+**Fix.** Only predicates whose work per row is linear in the size of the statement pass a barrier: comparisons, lists, key lookups in
+`jsonb`, and functions whose constants are literals of up to 256 bytes. `HiddenRows` tells the executor which collections have hidden
+rows. It then takes no keys from their unfiltered rows, filters before it joins, evaluates constants once, and adds a random amount of up
+to an eighth to the memory limit. Lagging views and views after own writes needed no change: they pass only comparisons with evaluated
+constants to the definition.
+
+**Rejected.** Pushing only key equalities would make every other selective query fetch whole tables, and so give 53200 in ordinary use.
+A list of permitted functions for constants would turn `key = md5($1)` into a scan.
+
+**What remains.** The rows that pass a pushed comparison still take time and memory, which many repetitions can measure, also against
+the memory limit of the process or of a subscription. A dataflow must evaluate the expressions above a temporal filter when a row
+arrives, so a slow one delays a subscription's progress for a row that is not visible yet. Neither was reproduced.
+
+**Cost.** Other predicates, such as `document @> $1`, run above a barrier that does more than filter one table. That includes
+`WITH ... AS MATERIALIZED`. A join by a column of a barrier view can take further round trips.
+
+**Tests.** `a_slow_predicate_sees_no_hidden_row` and `a_join_looks_up_no_key_of_a_hidden_row` (access), and
+`one_hidden_row_does_not_decide_whether_the_memory_limit_is_exceeded` (query). The third way has no test, since only a duration shows it.
