@@ -231,10 +231,12 @@ impl Group {
     }
 
     /// Returns whether the host needs the memory or the disk space that a later snapshot would free, or the peers need a
-    /// snapshot in place of overwritten entries.
+    /// snapshot in place of overwritten or unreadable entries.
     pub fn is_snapshot_requested(&self) -> bool {
+        let snapshot = self.replica.snapshots.get_position();
         self.replica.is_snapshot_requested.load(Ordering::Relaxed)
-            || self.replica.wal.get_last_truncated_read() > self.replica.snapshots.get_position()
+            || self.replica.wal.get_last_truncated_read() > snapshot
+            || self.replica.get_failed_read().map(|read| read.first_index) > snapshot.map(|position| position.index)
     }
 
     /// Opens the current snapshot.

@@ -3,7 +3,7 @@
 //! The groups run on a runtime of their own, so that a backlog of the node's other tasks cannot
 //! delay heartbeats and cause an election.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 
@@ -17,6 +17,7 @@ use tokio::runtime::Builder;
 use tokio::sync::watch;
 
 use crate::budget::enforce_budgets;
+use crate::clock::{self, RoundTrips};
 use crate::disk_space::DiskSpace;
 use crate::replica::Replica;
 use crate::supervisor::supervise_replica;
@@ -97,6 +98,7 @@ impl RaftHost {
         };
         runtime.spawn(serve_requests(&network, Service::Raft, handler));
         runtime.spawn(probe_voters(node_id, transport.clone(), replicas.clone()));
+        runtime.spawn(adapt_clock(node_id, transport.clone(), replicas.clone()));
         let disk_space = Arc::<DiskSpace>::default();
         runtime.spawn(enforce_budgets(replicas.clone(), disk_space.clone()));
         Ok(Self(Arc::new(HostState { node_id, deployment_id, transport, replicas, disk_space, runtime })))
@@ -163,6 +165,27 @@ async fn probe_voters(node_id: NodeId, transport: Arc<Transport>, replicas: Repl
         reachability.record_probes(&probes);
         let unreachable_count = probes.iter().filter(|(peer, _)| !reachability.is_reachable(*peer)).count();
         metrics::gauge!("tidemark_raft_unreachable_peers").set(unreachable_count as f64);
+    }
+}
+
+/// Keeps the timers of all groups in proportion to the round trips to their members.
+async fn adapt_clock(node_id: NodeId, transport: Arc<Transport>, replicas: Replicas) {
+    let mut round_trips = RoundTrips::default();
+    loop {
+        tokio::time::sleep(BACKGROUND_INTERVAL).await;
+        let list_members = |replica: &Arc<Replica>| (replica.id, replica.members.lock().list_nodes().collect());
+        let groups: BTreeMap<GroupId, Vec<NodeId>> = replicas.lock().values().map(list_members).collect();
+        let mut peers: BTreeMap<_, _> =
+            groups.iter().flat_map(|(group, members)| members.iter().map(|member| (*member, *group))).collect();
+        peers.remove(&node_id);
+        let pings =
+            peers.into_iter().map(async |(peer, group)| Some((peer, transport.measure_round_trip(peer, group).await?)));
+        round_trips.record_samples(futures::future::join_all(pings).await.into_iter().flatten());
+        let longest = groups.values().map(|members| round_trips.compute_majority_round_trip(members)).max();
+        clock::set_round_trip(longest.unwrap_or_default());
+        for replica in replicas.lock().values() {
+            replica.liveness.lock().set_min_timeout(replica.get_election_timeout());
+        }
     }
 }
 

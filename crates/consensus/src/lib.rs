@@ -13,6 +13,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod budget;
+mod clock;
 mod compaction;
 mod config;
 pub mod disk;
@@ -37,6 +38,7 @@ mod status;
 mod succession;
 mod supervisor;
 mod transport;
+mod unreadable;
 mod wal;
 
 pub use config::{GroupConfig, GroupId, GroupOptions};

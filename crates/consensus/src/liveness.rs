@@ -40,9 +40,13 @@ impl Liveness {
         Self { min_timeout, peak: None, leader: None, deposed_leader: None, own_term: None, unanswered_since }
     }
 
+    pub fn set_min_timeout(&mut self, min_timeout: Duration) {
+        self.min_timeout = min_timeout;
+    }
+
     fn get_peak_delay(&self, now: Instant) -> Duration {
         let recent = self.peak.filter(|(_, ended_at)| now - *ended_at < MEMORY_FACTOR * self.min_timeout);
-        recent.map_or(Duration::ZERO, |(delay, _)| delay)
+        recent.map_or(Duration::ZERO, |(delay, _)| delay.min(self.min_timeout))
     }
 
     pub fn get_election_timeout(&self, now: Instant) -> Duration {

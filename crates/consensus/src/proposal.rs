@@ -46,7 +46,7 @@ impl ProposalQueue {
     /// Queues the proposal at once, and returns the future of its outcome.
     pub fn enqueue(&self, term: Term, payload: Bytes) -> impl Future<Output = Result<LogPosition>> + use<> {
         let queued = self.send_proposal(term, payload);
-        let (mut status, election_timeout) = (self.replica.status.subscribe(), self.replica.options.election_timeout);
+        let (mut status, election_timeout) = (self.replica.status.subscribe(), self.replica.get_election_timeout());
         // Raft usually reports the true outcome soon after a leader change, but not while it is
         // waiting for a failing disk.
         let expiry = async move {

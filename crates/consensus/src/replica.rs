@@ -22,6 +22,7 @@ use crate::rejoin::{Members, Report};
 use crate::snapshot::{SnapshotDescriptor, SnapshotStore, StagedSnapshot};
 use crate::succession::Advice;
 use crate::transport::{Request, Response, Transport};
+use crate::unreadable::FailedRead;
 use crate::wal::{FileIdentity, MembershipEntry, Wal, WalConfig};
 use crate::{Error, GroupConfig, GroupId, GroupOptions, GroupStatus, Result, SnapshotWriter};
 
@@ -40,6 +41,7 @@ pub struct Replica {
     pub is_snapshot_requested: AtomicBool,
     /// No entry below this index is kept for lagging followers.
     pub first_retained_index: AtomicU64,
+    pub failed_read: Mutex<Option<FailedRead>>,
     pub members: Mutex<Members>,
     /// Set from the end of the rejoin until the replica is closed.
     pub raft: watch::Sender<Option<Raft>>,
@@ -118,6 +120,7 @@ impl Replica {
             snapshots,
             is_snapshot_requested: AtomicBool::new(false),
             first_retained_index: AtomicU64::new(0),
+            failed_read: Mutex::default(),
             members: Mutex::new(members),
             raft: watch::Sender::new(None),
             floor: Mutex::default(),
@@ -134,6 +137,11 @@ impl Replica {
             transport,
             install_lock: tokio::sync::Mutex::default(),
         })
+    }
+
+    /// Returns the shortest election timeout in real time.
+    pub fn get_election_timeout(&self) -> std::time::Duration {
+        crate::clock::to_real_duration(self.options.election_timeout)
     }
 
     /// Runs `future`, unless the replica closes first.
@@ -312,6 +320,7 @@ impl Replica {
                 self.liveness.lock().record_answer(sender);
                 Response::Report(self.build_report())
             }
+            Request::Ping => Response::Pong,
             Request::ConfirmCommitted => Response::Committed(self.confirm_as_leader().await?),
         })
     }
@@ -320,10 +329,10 @@ impl Replica {
     pub async fn confirm_as_leader(&self) -> Result<LogPosition> {
         let raft = self.get_raft().await?;
         let confirmation = raft.ensure_linearizable(ReadPolicy::ReadIndex);
-        let cause = match tokio::time::timeout(self.options.election_timeout, confirmation).await {
+        let cause = match tokio::time::timeout(self.get_election_timeout(), confirmation).await {
             Ok(Ok(log_id)) => return Ok(to_position(*log_id.log_id())),
             Ok(Err(error)) => error.to_string(),
-            Err(_) => format!("no quorum within {:?}", self.options.election_timeout),
+            Err(_) => format!("no quorum within {:?}", self.get_election_timeout()),
         };
         Err(Error::Unavailable(format!("cannot confirm the leadership of {}: {cause}", self.id)))
     }
@@ -355,7 +364,7 @@ impl Replica {
             let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(&target)?);
             matched.map(to_position) >= committed
         };
-        let wait = raft.wait(Some(self.options.election_timeout));
+        let wait = raft.wait(Some(self.get_election_timeout()));
         wait.metrics(has_caught_up, "the successor holds the committed entries").await.map_err(|_| {
             Error::Unavailable(format!("node {target} has not fsynced the committed entries of {}", self.id))
         })?;

@@ -8,11 +8,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tidemark_repr::LogPosition;
 use tidemark_runtime::fs::{self, File, NamedTempFile};
 use tidemark_runtime::thread::BlockingMutex;
+use tidemark_runtime::timing::RETRY_INTERVAL;
 use tokio::sync::watch;
 
 use crate::disk_space::StagedBytes;
@@ -90,6 +91,10 @@ pub struct SnapshotStore {
     current: watch::Sender<Option<Arc<StoredSnapshot>>>,
     /// Held while files are created, replaced or opened.
     is_closed: BlockingMutex<bool>,
+    /// Held during a replacement with all its attempts, and locked before `is_closed`.
+    replacement: BlockingMutex<()>,
+    /// The error on which a replacement is retrying.
+    replacement_error: Mutex<Option<String>>,
     pub transfers: Transfers,
 }
 
@@ -124,6 +129,8 @@ impl SnapshotStore {
             identity: config.identity.clone(),
             current: watch::Sender::new(current.map(Arc::new)),
             is_closed: BlockingMutex::default(),
+            replacement: BlockingMutex::default(),
+            replacement_error: Mutex::default(),
             transfers: Transfers::default(),
         })
     }
@@ -145,6 +152,11 @@ impl SnapshotStore {
         self.current.borrow().as_ref()?.get_corruption()
     }
 
+    /// Returns why a snapshot can currently not be installed or sent.
+    pub fn get_error(&self) -> Option<String> {
+        self.get_corruption().or_else(|| self.replacement_error.lock().clone())
+    }
+
     /// Waits for the operation in progress and refuses later ones, so that the directory can pass
     /// to another owner. Blocks.
     pub fn close(&self) {
@@ -163,23 +175,64 @@ impl SnapshotStore {
 
     /// Makes `staged` the current snapshot, unless the current one is later. Blocks.
     pub fn replace_current(&self, staged: StagedSnapshot) -> io::Result<()> {
-        let StagedSnapshot { descriptor, file, _staged_bytes } = staged;
-        let frame = encode_header_frame(&Manifest::new(&self.identity, &descriptor))?;
-        let mut manifest = self.create_temporary_file()?;
-        manifest.write_all(&frame)?;
-        manifest.as_file().sync_all()?;
-        let _guard = self.lock_files()?;
-        if self.get_position() > Some(descriptor.position) {
+        self.replace_with_retries(staged, || false)
+    }
+
+    /// Like [`SnapshotStore::replace_current`], and repeats a failed attempt while `should_retry` holds. Blocks.
+    pub fn replace_with_retries(&self, mut staged: StagedSnapshot, should_retry: impl Fn() -> bool) -> io::Result<()> {
+        let _replacement = self.replacement.lock();
+        if self.get_position() > Some(staged.descriptor.position) {
             return Ok(());
         }
-        let file = file.persist(get_data_path(&self.directory, &descriptor))?;
+        let frame = encode_header_frame(&Manifest::new(&self.identity, &staged.descriptor))?;
+        let data_path = get_data_path(&self.directory, &staged.descriptor);
+        while let Err(error) = self.write_files(&mut staged.file, &data_path, &frame) {
+            if !should_retry() {
+                self.remove_unreferenced_file(&data_path, &frame).ok();
+                return Err(error);
+            }
+            let message = format!("cannot install a snapshot in {}: {error}", self.directory.display());
+            if self.replacement_error.lock().replace(message.clone()).is_none() {
+                tracing::error!("{message}; retrying");
+            }
+            tidemark_runtime::thread::sleep(RETRY_INTERVAL);
+        }
+        self.replacement_error.lock().take();
+        let _guard = self.lock_files()?;
+        let file = staged.file.persist(&data_path)?;
+        self.current.send_replace(Some(Arc::new(StoredSnapshot::new(&self.directory, staged.descriptor, file))));
+        if let Err(error) = self.remove_other_files(&data_path) {
+            tracing::warn!(directory = %self.directory.display(), %error, "cannot delete a replaced snapshot");
+        }
+        Ok(())
+    }
+
+    /// Durably moves `file` to `data_path`, and then makes `frame` the manifest.
+    fn write_files(&self, file: &mut NamedTempFile, data_path: &Path, frame: &[u8]) -> io::Result<()> {
+        let mut manifest = self.create_temporary_file()?;
+        manifest.write_all(frame)?;
+        manifest.as_file().sync_all()?;
+        let _guard = self.lock_files()?;
+        file.persist_in_place(data_path)?;
         fs::sync_directory(&self.directory)?;
         manifest.persist(self.directory.join(MANIFEST_NAME))?;
-        fs::sync_directory(&self.directory)?;
-        match self.current.send_replace(Some(Arc::new(StoredSnapshot::new(&self.directory, descriptor, file)))) {
-            Some(previous) => fs::remove_file(get_data_path(&self.directory, &previous.descriptor)),
-            None => Ok(()),
-        }
+        fs::sync_directory(&self.directory)
+    }
+
+    /// Deletes the data file of a failed replacement, unless its `frame` may have become the manifest all the same.
+    fn remove_unreferenced_file(&self, data_path: &Path, frame: &[u8]) -> io::Result<()> {
+        let _guard = self.lock_files()?;
+        let may_be_referenced = match fs::read(self.directory.join(MANIFEST_NAME)) {
+            Ok(manifest) => manifest == frame,
+            Err(error) => !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::IsADirectory),
+        };
+        if may_be_referenced { Ok(()) } else { fs::remove_file(data_path) }
+    }
+
+    /// Deletes the data files other than `data_path`, which the durable manifest must name.
+    fn remove_other_files(&self, data_path: &Path) -> io::Result<()> {
+        let paths = fs::list_directory(&self.directory)?.into_iter();
+        paths.filter(|path| has_extension(path, DATA_EXTENSION) && path != data_path).try_for_each(fs::remove_file)
     }
 
     /// Opens the current snapshot with a cursor of its own. Blocks.

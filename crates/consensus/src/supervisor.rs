@@ -16,6 +16,7 @@ use crate::raft::{Raft, RaftMetrics, start_raft, to_position, to_term};
 use crate::replica::Replica;
 use crate::startup::{Rejoin, announce_to_voters, has_reached_floor, refresh_floor, rejoin_group};
 use crate::succession::choose_successor;
+use crate::unreadable::discard_unreadable_entries;
 
 /// Runs `replica` until it is closed, and then releases its directory.
 pub async fn supervise_replica(replica: Arc<Replica>) {
@@ -54,6 +55,7 @@ async fn run_replica(replica: &Arc<Replica>) -> anyhow::Result<()> {
         follow_advice(replica),
         maintain_membership(replica, &raft),
         compact_log(replica, &raft),
+        discard_unreadable_entries(replica),
         reclaim_disk_space(replica).map(|_| Ok(())),
     )?;
     Ok(())
@@ -93,7 +95,9 @@ async fn publish_status(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
             status.voters = metrics.membership_config.voter_ids().collect();
             status.is_caught_up |= is_caught_up;
             status.snapshot = replica.snapshots.get_position();
-            status.storage_error = storage_error.or_else(|| replica.snapshots.get_corruption());
+            status.storage_error = storage_error
+                .or_else(|| replica.snapshots.get_error())
+                .or_else(|| replica.get_failed_read().map(|read| read.cause));
         });
         tokio::select! {
             result = server_metrics.changed() => if result.is_err() {

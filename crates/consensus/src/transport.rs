@@ -14,7 +14,7 @@ use openraft::type_config::alias::VoteOf;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{Incarnation, LogPosition, NodeId};
-use tidemark_runtime::timing::LONG_CALL_TIMEOUT;
+use tidemark_runtime::timing::{CALL_TIMEOUT, LONG_CALL_TIMEOUT};
 use tidemark_runtime::{Network, RpcPool, Service};
 
 use crate::incarnation::{IncarnationError, IncarnationSource, IncarnationTable};
@@ -55,6 +55,8 @@ pub enum Request {
         nonce: u64,
         report: Report,
     },
+    /// Measures the round trip.
+    Ping,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +74,7 @@ pub enum Response {
         nonce: u64,
     },
     ReportReceived,
+    Pong,
 }
 
 impl Response {
@@ -169,6 +172,12 @@ impl Transport {
         self.network.connect::<(), ()>(&address, Service::Raft).await.is_ok()
     }
 
+    /// Returns the time in which `peer`, which has a replica of `group`, answers.
+    pub async fn measure_round_trip(&self, peer: NodeId, group: GroupId) -> Option<Duration> {
+        let start = tokio::time::Instant::now();
+        self.exchange_messages(peer, group, Request::Ping).await.ok().map(|_| start.elapsed())
+    }
+
     /// Sends `request` to the current process of `target`, for a replica of `group` that `is_rejoining` or runs Raft.
     pub async fn call(&self, target: NodeId, group: GroupId, request: Request, is_rejoining: bool) -> Result<Response> {
         let result = self.exchange_messages(target, group, request).await;
@@ -185,6 +194,8 @@ impl Transport {
             Request::ReadChunk { .. } => (&self.snapshots, LONG_CALL_TIMEOUT),
             // Bounded by the timeouts of the follower's chunk requests and by connection heartbeats.
             Request::InstallSnapshot { .. } => (&self.snapshots, Duration::MAX),
+            // On a slow link, only this request leaves enough time to open the connection.
+            Request::Ping => (&self.control, CALL_TIMEOUT + CONTROL_TIMEOUT),
             _ => (&self.control, CONTROL_TIMEOUT),
         };
         let address = (self.resolve_address)(target).ok_or_else(|| Refusal::Failed("its address is unknown".into()))?;

@@ -22,8 +22,10 @@ const MAX_PROBATION_SAMPLES: u32 = 3200;
 const PROBATION_DECAY_SAMPLES: u32 = 600;
 const EARLY_RETURN_SAMPLES: u32 = 100;
 
-/// A replica is slow at this multiple of the best delay plus the stall timeout. Healthy replicas differ by less.
+/// A replica is slow at this multiple of the best delay plus a margin. Healthy replicas differ by less.
 const AVOIDANCE_FACTOR: u64 = 3;
+/// The margin is this scheduling delay, which does not grow with the tick, plus the one cut by which any report can trail.
+const SCHEDULING_MARGIN_MS: u64 = 90;
 
 #[derive(Debug)]
 struct ReplicaRecord {
@@ -88,11 +90,11 @@ impl SlowReplicas {
         self.early_return_samples = self.early_return_samples.saturating_sub(1);
         let live = delays_ms.iter().filter_map(|(node, delay_ms)| Some(((*delay_ms)?, *node)));
         let best = live.clone().min();
+        let margin_ms = pace.get_stall_timeout_ms().min(SCHEDULING_MARGIN_MS + pace.interval_ms);
         for (node, delay_ms) in delays_ms {
             let record = self.replicas.entry(*node).or_insert_with(|| ReplicaRecord::new(avoided.contains(node)));
             if let Some((delay_ms, (best_delay_ms, _))) = delay_ms.zip(best) {
-                let slow_delay_ms =
-                    best_delay_ms.saturating_mul(AVOIDANCE_FACTOR).saturating_add(pace.get_stall_timeout_ms());
+                let slow_delay_ms = best_delay_ms.saturating_mul(AVOIDANCE_FACTOR).saturating_add(margin_ms);
                 record.record_sample(delay_ms, slow_delay_ms);
             }
         }
@@ -163,6 +165,17 @@ mod tests {
             }
             assert_eq!(log.leader, expected_leader);
         }
+    }
+
+    #[test]
+    fn a_mostly_paused_replica_is_avoided_at_a_long_tick() {
+        let (mut machine, mut avoided) = (SlowReplicas::default(), Vec::new());
+        let pace = Pace { interval_ms: 50, ..Pace::default() };
+        for lag_ms in [0, 100, 200, 50, 150].into_iter().cycle().take(200) {
+            let delays_ms = [(NodeId(0), Some(lag_ms)), (NodeId(1), Some(0)), (NodeId(2), Some(50))];
+            avoided = machine.record_sample(&delays_ms, &avoided, &pace);
+        }
+        assert_eq!(avoided, [NodeId(0)]);
     }
 
     #[test]

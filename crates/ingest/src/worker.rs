@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
 use parking_lot::RwLock;
 use tidemark_catalog::Item;
 use tidemark_catalog::metadata::{LogDescriptor, Metadata};
 use tidemark_client::{ControlClient, NodeContext};
 use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, IncarnationSource, RaftHost};
 use tidemark_dataplane::PartitionHost;
+use tidemark_protocol::control::LogStatus;
 use tidemark_protocol::write::{LogAdminRequest, LogReplicaStatus, MAX_SUBMISSION_BYTES, WriteRequest, WriteResponse};
 use tidemark_repr::{LogId, LogPosition, PartitionId, Timestamp};
 use tidemark_runtime::{Service, serve_requests};
@@ -21,7 +21,7 @@ use crate::Config;
 use crate::frontiers::FrontierReporter;
 use crate::replica::ReplicaHandle;
 
-/// The pause before a log is opened again on a full disk. Each attempt logs an error.
+/// The pause before a log is opened again after an error of its disk. Each attempt logs an error.
 const OPEN_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// What the replicas of one worker share.
@@ -36,6 +36,8 @@ pub struct WorkerContext {
     pub frontiers: FrontierReporter,
     /// Receives the errors that stop the worker.
     pub failures: mpsc::Sender<anyhow::Error>,
+    /// Receives the errors that stop only one replica, which sends at most one.
+    pub storage_failures: mpsc::UnboundedSender<(LogId, anyhow::Error)>,
 }
 
 struct Worker {
@@ -44,11 +46,15 @@ struct Worker {
     /// Holds one directory per replica, named after the log's identifier.
     log_directory: PathBuf,
     replicas: RwLock<BTreeMap<LogId, ReplicaHandle>>,
+    /// Why each of the other assigned logs has no running replica.
+    storage_errors: RwLock<BTreeMap<LogId, String>>,
     /// The logs that existed once this process had registered. No earlier process of the node has had any other.
     preexisting_logs: BTreeSet<LogId>,
+    /// The logs whose replica has failed in this process.
+    restarted_logs: RwLock<BTreeSet<LogId>>,
 }
 
-/// Runs the worker until a replica fails or another process supersedes it.
+/// Runs the worker until a replica violates an invariant or another process supersedes it.
 pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()> {
     let control = node.control.clone();
     let (resolver, registry) = (control.clone(), control.clone());
@@ -66,15 +72,18 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
     let preexisting_logs = control.get_metadata().logs.keys().copied().collect();
     let host = PartitionHost::start_with_archives(&node, config.host.clone())?;
     let (failures, mut failure) = mpsc::channel(1);
+    let (storage_failures, storage_failure_receiver) = mpsc::unbounded_channel();
     let frontiers = FrontierReporter::new(control.clone(), host.clone());
-    let context = Arc::new(WorkerContext { config, control, host, frontiers, failures });
+    let context = Arc::new(WorkerContext { config, control, host, frontiers, failures, storage_failures });
     let log_directory = node.data_directory.join("logs");
     let worker = Arc::new(Worker {
         context: context.clone(),
         raft,
         log_directory,
         replicas: RwLock::default(),
+        storage_errors: RwLock::default(),
         preexisting_logs,
+        restarted_logs: RwLock::default(),
     });
     let (router, administered) = (worker.clone(), worker.clone());
     let handle_admin_request = move |request| std::future::ready(administered.handle_admin_request(&request));
@@ -82,7 +91,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         () = serve_requests(&node.network, Service::Write, move |request| router.route_request(request)) => Ok(()),
         () = serve_requests(&node.network, Service::Admin, handle_admin_request) => Ok(()),
         () = context.frontiers.follow_publications() => Ok(()),
-        result = worker.follow_metadata() => result,
+        result = worker.follow_metadata(storage_failure_receiver) => result,
         superseded = worker.raft.wait_until_superseded() => Err(superseded.into()),
         Some(error) = failure.recv() => Err(error),
     }
@@ -97,9 +106,11 @@ pub fn list_tables(metadata: &Metadata, log: LogId) -> impl Iterator<Item = (Par
     })
 }
 
-fn is_disk_full(error: &anyhow::Error) -> bool {
-    let Some(tidemark_consensus::Error::Storage(error)) = error.downcast_ref() else { return false };
-    tidemark_runtime::fs::is_disk_full(error)
+/// Returns whether the disk has failed an operation. Other errors refuse the contents of the files.
+fn is_disk_error(error: &tidemark_consensus::Error) -> bool {
+    use std::io::ErrorKind::{InvalidData, InvalidInput, Other, Unsupported};
+    let tidemark_consensus::Error::Storage(error) = error else { return false };
+    !matches!(error.kind(), InvalidData | InvalidInput | Other | Unsupported)
 }
 
 impl Worker {
@@ -119,22 +130,59 @@ impl Worker {
             LogAdminRequest::ListReplicas => true,
             LogAdminRequest::ForceRejoin { lost_nodes } => replica.force_rejoin(lost_nodes),
         });
-        listed.map(ReplicaHandle::get_status).collect()
+        let errors = self.storage_errors.read();
+        let failed = errors.iter().filter(|_| matches!(request, LogAdminRequest::ListReplicas));
+        let failed = failed.map(|(&log, error)| LogReplicaStatus {
+            log,
+            is_leader: false,
+            is_voter: false,
+            awaited_peers: Vec::new(),
+            applied_timestamp: 0,
+            checkpoint_timestamp: 0,
+            storage_error: Some(error.clone()),
+            has_complete_history: false,
+            node: self.context.control.get_node_id(),
+        });
+        listed.map(ReplicaHandle::get_status).chain(failed).collect()
     }
 
-    async fn follow_metadata(&self) -> anyhow::Result<()> {
+    async fn follow_metadata(
+        &self,
+        mut storage_failures: mpsc::UnboundedReceiver<(LogId, anyhow::Error)>,
+    ) -> anyhow::Result<()> {
         let mut updates = self.context.control.watch_metadata();
         loop {
             let metadata = updates.borrow_and_update().clone();
-            match self.apply_metadata(&metadata).await {
-                Ok(()) => updates.changed().await?,
-                // An exit would also stop the replicas that are open, and a restart would fail in the same way.
-                Err(error) if is_disk_full(&error) => {
-                    tracing::error!("{error:#}; free disk space, and the replica starts by itself");
-                    tokio::time::sleep(OPEN_RETRY_INTERVAL).await;
+            self.apply_metadata(&metadata).await?;
+            loop {
+                let has_errors = !self.storage_errors.read().is_empty();
+                tokio::select! {
+                    result = updates.changed() => break result?,
+                    () = tokio::time::sleep(OPEN_RETRY_INTERVAL), if has_errors => break,
+                    Some((log, error)) = storage_failures.recv() => self.close_failed_replica(log, &error).await,
                 }
-                Err(error) => return Err(error),
             }
+        }
+    }
+
+    async fn close_failed_replica(&self, log: LogId, error: &anyhow::Error) {
+        self.restarted_logs.write().insert(log);
+        self.record_storage_error(log, format!("{error:#}"));
+        self.stop_replica(log).await;
+        let (confirmed_version, awaited_peers) = (None, Vec::new());
+        let status = LogStatus { log, recoverable_timestamp: 0, is_leader: false, confirmed_version, awaited_peers };
+        self.context.control.report_log_status(status);
+    }
+
+    fn record_storage_error(&self, log: LogId, error: String) {
+        tracing::error!(%log, "{error}; repair the disk or free disk space, and the replica starts by itself");
+        self.storage_errors.write().insert(log, error);
+    }
+
+    async fn stop_replica(&self, log: LogId) {
+        let replica = self.replicas.write().remove(&log);
+        if let Some(replica) = replica {
+            replica.stop().await;
         }
     }
 
@@ -166,18 +214,28 @@ impl Worker {
     }
 
     async fn start_replica(&self, log: LogId, descriptor: &LogDescriptor) -> anyhow::Result<()> {
+        let is_restart = self.restarted_logs.read().contains(&log);
         let config = GroupConfig {
             id: GroupId::Log(log),
             directory: self.log_directory.join(log.to_string()),
             members: descriptor.replicas.clone(),
             former_members: descriptor.retiring.clone(),
             may_initialize: !descriptor.is_initialized,
-            is_founder: !descriptor.is_initialized && !self.preexisting_logs.contains(&log),
+            is_founder: !descriptor.is_initialized && !self.preexisting_logs.contains(&log) && !is_restart,
             known_committed: if descriptor.is_initialized { self.fetch_cut_position(log).await } else { None },
             // The sequencer bounds the uncommitted bytes, and admits one transaction of any valid size.
             options: GroupOptions { pending_bytes: 2 * MAX_SUBMISSION_BYTES as u64, ..GroupOptions::default() },
         };
-        let group = self.raft.open_group(config).await.with_context(|| format!("cannot open log {log}"))?;
+        let group = match self.raft.open_group(config).await {
+            Ok(group) => group,
+            // An exit would also stop the replicas that are open, and a restart would fail in the same way.
+            Err(error) if is_restart || is_disk_error(&error) => {
+                self.record_storage_error(log, error.to_string());
+                return Ok(());
+            }
+            Err(error) => return Err(anyhow::Error::new(error).context(format!("cannot open log {log}"))),
+        };
+        self.storage_errors.write().remove(&log);
         let replica = ReplicaHandle::start(self.context.clone(), log, descriptor.created_at, group);
         self.replicas.write().insert(log, replica);
         tracing::info!(%log, "started a log replica");
@@ -186,10 +244,8 @@ impl Worker {
 
     /// Stops the replica of a log whose other members no longer need it, and deletes its files.
     async fn remove_replica(&self, log: LogId) {
-        let replica = self.replicas.write().remove(&log);
-        if let Some(replica) = replica {
-            replica.stop().await;
-        }
+        self.stop_replica(log).await;
+        self.storage_errors.write().remove(&log);
         let directory = self.log_directory.join(log.to_string());
         let removal = tidemark_runtime::task::spawn_blocking(|| tidemark_runtime::fs::remove_dir_all(directory));
         match removal.await.unwrap_or_else(|error| Err(error.into())) {

@@ -132,10 +132,8 @@ impl Scenario {
         let defaults = Self::for_schedule(seed, generate_schedule(topology));
         let has_fault =
             |kinds: [FaultKind; 2]| defaults.schedule.iter().flatten().any(|fault| kinds.contains(&fault.kind));
-        // Cuts take most of the CPU time, so most seeds have fewer than the default 100 per second. The delay at which a
-        // leader counts as slow grows with the tick, and two faults are sized for the default.
-        let has_slow_leader = has_fault([FaultKind::SlowNetwork, FaultKind::SlowProcessor]);
-        let ticks_ms: &[u64] = if has_slow_leader { &[4, 10] } else { &[4, 10, 10, 25, 25, 25, 50, 50] };
+        // Cuts take most of the CPU time, so most seeds have fewer than the default 100 per second.
+        let ticks_ms: &[u64] = &[4, 10, 10, 25, 25, 25, 50, 50];
         node_flags.push(("coordinator", format!("--tick={}ms", choose_value(ticks_ms))));
         let exceeds_history_budget = rand::random_bool(0.2);
         let needs_archives = exceeds_history_budget || has_fault([FaultKind::Replacement, FaultKind::Restore]);

@@ -46,7 +46,8 @@ impl RaftLogReader<Types> for LogStore {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<EntryOf<Types>>> {
-        let entries = self.read_range(start..end, READ_BATCH_BYTES).await?;
+        let entries = self.read_range(start..end, READ_BATCH_BYTES).await;
+        let entries = entries.or_else(|error| self.0.record_failed_read(start, error).map(|()| Vec::new()))?;
         // On a full disk, a deposed leader purges before its replication has stopped, which must not skip entries.
         let has_gap = entries.first().is_some_and(|entry| entry.log_id.index() != start);
         Ok(if has_gap { Vec::new() } else { entries })

@@ -12,7 +12,7 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
-use openraft::{EmptyNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{EmptyNode, EntryPayload, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use tidemark_repr::NodeId;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -74,12 +74,19 @@ impl Peer {
         // An entry above the limit is sent alone.
         let _permits = self.window.acquire_many(sizes.sum::<usize>().min(MAX_PIPELINED_BYTES) as u32).await;
         self.admit_append(&request)?;
+        let next_index = request.prev_log_id.next_index();
+        let is_unreadable = request.entries.is_empty()
+            && self.replica.get_failed_read().is_some_and(|read| next_index <= read.first_index);
         let request = if is_first { Request::Append(request) } else { Request::AppendNext(request) };
         match self.send_request(request).await? {
             Response::Append(result, advice) => {
                 self.replica.liveness.lock().record_answer(self.target);
                 if let Some(advice) = advice {
                     self.replica.advice.lock().insert(self.target, advice);
+                }
+                if is_unreadable {
+                    // Only an error ends the stream, and Raft purges no entry that a stream is about to send.
+                    return Err(Unreachable::from_string("the follower's next entries are unreadable").into());
                 }
                 Ok(result.map_err(Into::into))
             }

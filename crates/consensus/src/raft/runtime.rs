@@ -1,10 +1,13 @@
-//! `openraft`'s Tokio runtime, except that `tidemark_runtime` starts its tasks and that the groups of a node share wake-ups.
+//! `openraft`'s Tokio runtime, except that `tidemark_runtime` starts its tasks, that the groups of a node share wake-ups,
+//! and that its timers follow [`crate::clock`].
 
 use std::time::Duration;
 
 use openraft::{AsyncRuntime, Instant as _, TokioRuntime};
 use tidemark_runtime::timing::find_next_tick;
 use tokio::time::Instant;
+
+use crate::clock::{RaftInstant, to_real_duration};
 
 /// Longer timers expire at a multiple of this. It is a fifth of the heartbeat interval, and leaves a follower 15 different
 /// election timeouts to draw from.
@@ -17,7 +20,7 @@ impl AsyncRuntime for RaftRuntime {
     type JoinError = tokio::task::JoinError;
     type JoinHandle<T: openraft::OptionalSend + 'static> = tokio::task::JoinHandle<T>;
     type Sleep = tokio::time::Sleep;
-    type Instant = <TokioRuntime as AsyncRuntime>::Instant;
+    type Instant = RaftInstant;
     type TimeoutError = tokio::time::error::Elapsed;
     type Timeout<R, F: Future<Output = R> + openraft::OptionalSend> = tokio::time::Timeout<F>;
     type ThreadLocalRng = <TokioRuntime as AsyncRuntime>::ThreadLocalRng;
@@ -31,23 +34,23 @@ impl AsyncRuntime for RaftRuntime {
     }
 
     fn sleep(duration: Duration) -> Self::Sleep {
-        TokioRuntime::sleep(duration)
+        TokioRuntime::sleep(to_real_duration(duration))
     }
 
     fn sleep_until(deadline: Self::Instant) -> Self::Sleep {
-        let duration = deadline.saturating_duration_since(Self::Instant::now());
+        let duration = to_real_duration(deadline.saturating_duration_since(Self::Instant::now()));
         if duration <= TIMER_PERIOD {
-            return TokioRuntime::sleep_until(deadline);
+            return TokioRuntime::sleep(duration);
         }
         tokio::time::sleep_until(find_next_tick(Instant::now() + duration, TIMER_PERIOD))
     }
 
     fn timeout<R, F: Future<Output = R> + Send>(duration: Duration, future: F) -> Self::Timeout<R, F> {
-        TokioRuntime::timeout(duration, future)
+        TokioRuntime::timeout(to_real_duration(duration), future)
     }
 
     fn timeout_at<R, F: Future<Output = R> + Send>(deadline: Self::Instant, future: F) -> Self::Timeout<R, F> {
-        TokioRuntime::timeout_at(deadline, future)
+        Self::timeout(deadline.saturating_duration_since(Self::Instant::now()), future)
     }
 
     fn is_panic(error: &Self::JoinError) -> bool {

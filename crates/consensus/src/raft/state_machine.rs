@@ -84,8 +84,8 @@ impl RaftStateMachine<Types> for CommitTracker {
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, data: SnapshotData) -> io::Result<()> {
         if let SnapshotData::Incoming(staged) = data {
             let replica = self.replica.clone();
-            let result =
-                tidemark_runtime::task::spawn_blocking(move || replica.snapshots.replace_current(staged)).await?;
+            let install = move || replica.snapshots.replace_with_retries(staged, || !replica.is_closing.initialized());
+            let result = tidemark_runtime::task::spawn_blocking(install).await?;
             // The Raft core is waiting in `purge` for this snapshot and cannot see the error.
             result.inspect_err(|error| self.replica.fail(format!("cannot install a snapshot: {error}")))?;
         }

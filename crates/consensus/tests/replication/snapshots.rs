@@ -62,3 +62,57 @@ async fn lagging_and_corrupt_members_install_the_leaders_snapshot() {
         fs::write(&cluster.list_files(3, "snapshot")[0], b"corrupt").unwrap();
     }
 }
+
+#[tokio::test]
+async fn leader_replaces_unreadable_entries_with_a_snapshot() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.assert_replicated(&cluster.commit_entries(5).await).await;
+    cluster.stop_node(3).await;
+    let committed = cluster.commit_entries(100).await;
+    cluster.assert_replicated(&committed).await;
+    for node in [1, 2] {
+        fs::write(&cluster.list_files(node, "wal")[1], b"").unwrap();
+    }
+    let lagging = cluster.start_node(3).await.unwrap();
+    let groups = [&cluster.groups[&1], &cluster.groups[&2]];
+    let has_error = |group: &Group| group.get_status().storage_error.is_some();
+    wait_until("the request", || groups.iter().any(|group| has_error(group) && group.is_snapshot_requested())).await;
+    for group in groups {
+        register_snapshot(group, committed[99].0, b"state").await;
+    }
+    cluster.assert_replicated(&cluster.commit_entries(1).await).await;
+    assert_snapshot(lagging.open_snapshot().await.unwrap(), committed[99].0, b"state");
+    wait_until("the recovery", || !groups.into_iter().any(has_error)).await;
+}
+
+#[tokio::test]
+async fn installation_waits_until_the_manifest_can_be_written() {
+    let cluster = Cluster::start(3).await;
+    cluster.assert_replicated(&cluster.commit_entries(5).await).await;
+    let [lagging, _] = cluster.get_followers(cluster.wait_for_leader().await);
+    cluster.isolate_node(lagging);
+    let position = cluster.commit_entries(60).await[59].0;
+    for (&node, group) in cluster.groups.iter().filter(|(node, _)| **node != lagging) {
+        register_snapshot(group, position, b"state").await;
+        wait_until("the deletion of segments", || cluster.list_files(node, "wal").len() <= 2).await;
+    }
+    let manifest_path = cluster.get_directory(lagging).join("snapshot.manifest");
+    fs::create_dir(&manifest_path).unwrap();
+    cluster.unblock_requests();
+    let group = &cluster.groups[&lagging];
+    wait_until("the error", || group.get_status().storage_error.is_some()).await;
+
+    fs::remove_dir(manifest_path).unwrap();
+    cluster.assert_replicated(&cluster.commit_entries(1).await).await;
+    assert_snapshot(group.open_snapshot().await.unwrap(), position, b"state");
+    wait_until("the recovery", || group.get_status().storage_error.is_none()).await;
+}
+
+#[tokio::test]
+async fn failed_registration_leaves_no_data_file() {
+    let cluster = Cluster::start(1).await;
+    let (group, position) = (&cluster.groups[&1], cluster.commit_entries(1).await[0].0);
+    fs::create_dir(cluster.get_directory(1).join("snapshot.manifest")).unwrap();
+    assert!(group.register_snapshot(position, group.create_snapshot_file().unwrap()).await.is_err());
+    assert_eq!(cluster.list_files(1, "snapshot").len() + cluster.list_files(1, "tmp").len(), 0);
+}

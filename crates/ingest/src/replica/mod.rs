@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tidemark_consensus::{Group, Term};
+use tidemark_consensus::{Error as ConsensusError, Group, Term};
 use tidemark_protocol::write::{LogReplicaStatus, WriteOperation, WriteResponse};
 use tidemark_repr::{LogId, NodeId, Timestamp};
 use tidemark_runtime::pool::{self, Priority, Task, TaskControl};
@@ -71,12 +71,13 @@ impl ReplicaHandle {
             recoverable_timestamp: watch::Sender::new(0),
         });
         let (requests, request_receiver) = mpsc::unbounded_channel();
-        let (replica, failures) = (Replica::new(context.clone(), created_at), context.worker.failures.clone());
+        let (replica, worker) = (Replica::new(context.clone(), created_at), context.worker.clone());
         // A cut wakes all replicas of a worker at once.
         let task = pool::spawn_task(TaskControl::new_batched(Priority::Foreground), async move {
-            let result = replica.run(request_receiver).await;
-            if let Err(error) = result {
-                failures.try_send(error.context(format!("the replica of log {log} failed"))).ok();
+            match replica.run(request_receiver).await {
+                Ok(()) => {}
+                Err(error) if is_storage_failure(&error) => _ = worker.storage_failures.send((log, error)),
+                Err(error) => _ = worker.failures.try_send(error.context(format!("the replica of log {log} failed"))),
             }
         });
         Self { context, requests, task }
@@ -134,6 +135,14 @@ impl ReplicaHandle {
     }
 }
 
+/// Returns whether `error` comes from the replica's files, and not from a violated invariant of the cuts.
+fn is_storage_failure(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| {
+        matches!(cause.downcast_ref(), Some(ConsensusError::Storage(_) | ConsensusError::Closed))
+            || cause.downcast_ref().and_then(std::io::Error::raw_os_error).is_some()
+    })
+}
+
 struct Replica {
     context: Arc<ReplicaContext>,
     state: LogState,
@@ -188,7 +197,7 @@ impl Replica {
                 _ = checkpoint_timer.tick() => self.review_checkpoint(),
                 () = &mut closed => {
                     let cause = group.get_status().storage_error.unwrap_or_default();
-                    anyhow::bail!("its Raft group has stopped: {cause}");
+                    return Err(anyhow::Error::new(ConsensusError::Closed).context(cause));
                 }
                 event = self.leadership.wait_for_event() => {
                     self.leadership.handle_event(event, &self.state).await?;

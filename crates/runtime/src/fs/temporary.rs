@@ -46,9 +46,17 @@ impl NamedTempFile {
 
     /// Renames the file to `path`, without an fsync.
     pub fn persist(mut self, path: impl AsRef<Path>) -> io::Result<File> {
-        super::rename(&self.path, path)?;
-        self.cleanup.0 = None;
+        self.persist_in_place(path.as_ref())?;
         Ok(self.file)
+    }
+
+    /// Like [`NamedTempFile::persist`], but can be repeated after a failure or a success.
+    pub fn persist_in_place(&mut self, path: &Path) -> io::Result<()> {
+        if self.path != path {
+            super::rename(&self.path, path)?;
+            (self.path, self.cleanup.0) = (path.into(), None);
+        }
+        Ok(())
     }
 }
 

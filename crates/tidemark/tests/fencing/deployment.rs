@@ -180,6 +180,10 @@ impl Deployment {
         self.get_http_client(process).wait_for_response("/readyz", 200, "ready").await;
     }
 
+    pub async fn wait_until_unready(&self, process: &str, expected_reason: &str) {
+        self.get_http_client(process).wait_for_response("/readyz", 503, expected_reason).await;
+    }
+
     pub async fn wait_until_all_ready(&self) {
         for process in self.processes.keys() {
             self.wait_until_ready(process).await;

@@ -14,3 +14,5 @@ mod old_directories;
 mod power_loss;
 mod proxy;
 mod retries;
+mod slow_links;
+mod unreadable_files;

@@ -1,15 +1,19 @@
 //! A TCP proxy at a node's advertised address.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::Instant;
 
 /// It runs until the test's runtime stops.
 pub struct Proxy {
     pub address: String,
     target: watch::Sender<Option<String>>,
     close_request: Arc<Notify>,
+    round_trip: watch::Sender<Duration>,
 }
 
 impl Proxy {
@@ -17,27 +21,34 @@ impl Proxy {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (target, current_target) = watch::channel(None::<String>);
+        let (round_trip, current_round_trip) = watch::channel(Duration::ZERO);
         let close_request = Arc::new(Notify::new());
         let shared_request = close_request.clone();
         tokio::spawn(async move {
             while let Ok((inbound, _)) = listener.accept().await {
                 if let Some(target) = current_target.borrow().clone() {
+                    let round_trip = current_round_trip.clone();
                     let is_closing = shared_request.clone().notified_owned();
                     tokio::spawn(async move {
                         tokio::select! {
-                            _ = forward_connection(inbound, target) => {}
+                            _ = forward_connection(inbound, target, round_trip) => {}
                             () = is_closing => {}
                         }
                     });
                 }
             }
         });
-        Self { address, target, close_request }
+        Self { address, target, close_request, round_trip }
     }
 
     /// Forwards new connections to `target`. Open connections are unaffected, as by a change to a DNS name.
     pub fn set_target(&self, target: &str) {
         self.target.send_replace(Some(target.into()));
+    }
+
+    /// Delays the node's responses on all connections by `round_trip`.
+    pub fn set_round_trip(&self, round_trip: Duration) {
+        self.round_trip.send_replace(round_trip);
     }
 
     pub fn get_target(&self) -> String {
@@ -54,9 +65,36 @@ impl Proxy {
     }
 }
 
-async fn forward_connection(mut inbound: TcpStream, target: String) -> std::io::Result<()> {
+async fn forward_connection(
+    mut inbound: TcpStream,
+    target: String,
+    delay: watch::Receiver<Duration>,
+) -> std::io::Result<()> {
     let mut outbound = TcpStream::connect(target).await?;
     inbound.set_nodelay(true)?;
     outbound.set_nodelay(true)?;
-    tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await.map(drop)
+    let ((mut requests, mut client), (mut responses, mut server)) = (inbound.split(), outbound.split());
+    let (sender, mut chunks) = mpsc::channel(4096);
+    let forward_requests = async {
+        tokio::io::copy(&mut requests, &mut server).await?;
+        server.shutdown().await
+    };
+    let read_responses = async move {
+        let mut buffer = vec![0; 1 << 16];
+        while let length @ 1.. = responses.read(&mut buffer).await? {
+            let due_at = Instant::now() + *delay.borrow();
+            sender.send((due_at, buffer[..length].to_vec())).await.ok();
+        }
+        Ok(())
+    };
+    let write_responses = async {
+        while let Some((due_at, chunk)) = chunks.recv().await {
+            if due_at > Instant::now() {
+                tokio::time::sleep_until(due_at).await;
+            }
+            client.write_all(&chunk).await?;
+        }
+        client.shutdown().await
+    };
+    tokio::try_join!(forward_requests, read_responses, write_responses).map(drop)
 }

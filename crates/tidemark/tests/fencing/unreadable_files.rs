@@ -1,0 +1,62 @@
+//! A file that cannot be read affects only its own replica.
+
+use std::fs;
+
+use crate::common::{query_rows, wait_until};
+use crate::deployment::{Deployment, insert_and_check_items};
+use crate::power_loss::find_file;
+
+const SCHEMA: &str = "CREATE TABLE parts (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 2";
+
+#[tokio::test]
+async fn a_worker_serves_its_other_logs_until_a_segment_is_readable_again() {
+    let mut deployment = Deployment::start(1, 1).await;
+    let client = deployment.connect("frontend-0").await;
+    query_rows(&client, SCHEMA).await;
+    query_rows(&client, "INSERT INTO parts SELECT generate_series(1, 30)").await;
+    deployment.kill_processes("ingest").await;
+    let path = find_file(&deployment.get_path("ingest-0").join("logs/1"), "wal").unwrap();
+    let moved_path = deployment.get_path("segment");
+    fs::rename(&path, &moved_path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+
+    deployment.start_nodes("ingest").await;
+    deployment.wait_until_unready("ingest-0", "log 1 has a storage error").await;
+    insert_and_check_items(&client, 21).await;
+    fs::rename(moved_path, path).unwrap();
+    deployment.wait_until_all_ready().await;
+    assert_eq!(query_rows(&client, "SELECT count(*) FROM parts").await, ["30"]);
+}
+
+#[tokio::test]
+async fn a_replica_that_cannot_read_an_entry_to_apply_recovers_from_its_peers() {
+    /// Exceeds the cache of a log.
+    const WRITTEN_BYTES: u64 = 40_000_000;
+    let mut deployment = Deployment::start(1, 3).await;
+    let client = deployment.connect("frontend-0").await;
+    query_rows(&client, "CREATE TABLE notes (body text)").await;
+    let insert =
+        format!("INSERT INTO notes SELECT repeat('x', {}) || i FROM generate_series(1, 400) i", WRITTEN_BYTES / 400);
+    query_rows(&client, &format!("BEGIN; {insert}")).await;
+    let directory = deployment.get_path("ingest-2").join("logs/0");
+    let first_segment = find_file(&directory, "wal").unwrap();
+
+    // Without cuts, the entries are written but not applied.
+    deployment.send_signal("coordinator", libc::SIGSTOP);
+    let damage_segment = async {
+        wait_until(async || {
+            let lengths = directory.read_dir().unwrap().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
+            (lengths.sum::<u64>() >= WRITTEN_BYTES).then_some(()).ok_or("the entries are not written".into())
+        })
+        .await;
+        fs::File::options().write(true).open(first_segment).unwrap().set_len(1 << 20).unwrap();
+        deployment.send_signal("coordinator", libc::SIGCONT);
+    };
+    tokio::join!(query_rows(&client, "COMMIT"), damage_segment);
+    deployment.wait_for_log_line("ingest-2", "recovering the rest from peers").await;
+    deployment.wait_until_all_ready().await;
+    for name in ["ingest-0", "ingest-1"] {
+        deployment.kill_processes(name).await;
+    }
+    assert_eq!(query_rows(&client, "SELECT count(*) FROM notes").await, ["400"]);
+}
