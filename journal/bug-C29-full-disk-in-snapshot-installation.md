@@ -1,11 +1,17 @@
 # C29: a full disk during a snapshot's installation ends the worker
 
-**Open. Found by** the independent tester of losses.
+**Found by** the independent tester of losses.
 
-**How it shows.** The ingest worker exits. Each failed rename of the manifest also leaks a checkpoint.
+**How it showed.** The ingest worker exited if its disk had room for the leader's checkpoint but not for the manifest. Each failed rename of
+the manifest also leaked a checkpoint.
 
-**Cause,** by reading. The state machine returns the error to `openraft`, for which it is fatal. The failed path does not remove its file.
+**Cause.** The state machine returned the error to `openraft`, for which it is fatal. The data file had its final name by then, and only a
+restart deleted it.
 
-**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
+**Fix.** An installation repeats its writes until they succeed or the replica closes, and reports a storage error meanwhile, as the log's
+writer does. A failed replacement deletes its data file, unless the manifest may name it. A successful one deletes all others, and no
+longer fails because one cannot be deleted.
 
-**Test.** An expected failure in `tests/known_issues`: `full_disk_in_snapshot_installation.py`, `failed_manifest_rename_leaks_files.py`.
+**Cost.** The replica takes no part in its group during the retries.
+
+**Tests.** `installation_waits_until_the_manifest_can_be_written`, `failed_registration_leaves_no_data_file`.

@@ -1,11 +1,19 @@
 # K21: no frontend accepts a session at a round trip of 320 ms
 
-**Open. Found by** the measurements of journal/election-timeouts.md; a tester's script confirmed it.
+**Found by** the measurements of journal/election-timeouts.md; a tester's script confirmed it.
 
-**How it shows.** With 320 ms between nodes, no session starts. At 200 ms writes still commit.
+**How it showed.** With 320 ms between nodes, no session started. At 200 ms writes still committed.
 
-**Cause.** Not isolated. Election timeouts are bounded by 450 to 900 ms, which is the first suspect.
+**Cause.** `openraft` starts a new pre-vote after 150 to 300 ms, and refuses proposals once the last acknowledged request is 300 ms old.
+Holding back messages, as `Liveness` does, extends neither.
 
-**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
+**Fix.** Raft gets a clock that runs slower by the factor by which the round trip to a majority exceeds 100 ms, up to 5. Each node pings the
+members of its groups once per second, and takes the least of three samples, so that a pause does not count.
 
-**Test.** An expected failure in `tests/known_issues`: `k21_slow_links_stop_writes.py`.
+**Rejected.** Longer constants would slow every failover. A configuration from the round trip at the start would miss links that slow down
+later, because `openraft` cannot change it.
+
+**Cost.** One ping per peer and second. At 320 ms, a follower waits 1.4 s or more before it campaigns. The clock belongs to the process, so one distant
+group slows the timers of the others. A group can stall for the 3 to 4 s that the samples take. Round trips above 500 ms are not supported.
+
+**Tests.** `writes_commit_at_a_round_trip_of_400_ms`, `only_a_lasting_delay_to_the_majority_counts`.

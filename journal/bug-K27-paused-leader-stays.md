@@ -1,11 +1,14 @@
 # K27: a log leader that is mostly paused is never replaced
 
-**Open. Found by** a review of weakened tests.
+**Found by** a review of weakened tests (T6).
 
-**How it shows.** At a tick of 50 ms, a leader that is paused for 90 % of the time keeps its log.
+**How it showed.** At a tick of 50 ms, a leader that was paused for 225 of every 250 ms kept its log.
 
-**Cause.** Not isolated. Its pauses are shorter than the election timeout.
+**Cause.** A sample counted as slow only beyond the stall timeout, which is ten ticks. I had suspected the election timeout, but the
+coordinator's rule for slow leaders exists for pauses below it.
 
-**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
+**Fix.** The margin is 90 ms plus one interval, because only the age of a report depends on the tick. At the default tick nothing changes.
 
-**Test.** None: no script shows it on one machine.
+**Cost.** At long intervals, leaders move for smaller differences. The probation still bounds how often.
+
+**Tests.** `a_mostly_paused_replica_is_avoided_at_a_long_tick`. The simulator again combines slow leaders with all its ticks.

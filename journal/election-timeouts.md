@@ -30,4 +30,5 @@ The coordinator leader of an idle local cluster was stopped eight times, 2.5 s a
 
 I expected one election at 600 ms. The first two pauses always caused one, probably because a paused leader does not see its own silence and becomes a follower with the shortest timeout.
 
-`openraft` still refuses proposals while the last acknowledged request is older than 300 ms, so round trips above about 150 ms between replicas remain unusable.
+`openraft` still refuses proposals while the last acknowledged request is older than 300 ms, so round trips above about 150 ms between replicas remained unusable.
+The slower clock was later added for that; see journal/bug-K21-*.md.
