@@ -22,7 +22,8 @@ witnesses are down or cannot write has fewer witnesses, or none. With none, the 
 power failed before the cut. That run must be served, so no check at the start can refuse this one. It takes the failure of two groups.
 
 **Cost.** One fsync and one message per ingest worker and cut with writes, on the path of each write, and one fsync per coordinator beside
-it. Publications pause for `--node-timeout` when half of the witnesses fail. One new message.
+it. The median of sequential inserts rose from 7.3, 8.0 and 6.6 ms to 9.1, 7.6 and 8.9 ms (development builds, one disk, a load average of
+85 on 32 cores). Publications pause for `--node-timeout` when half of the witnesses fail. One new message.
 
 **Tests.** `a_coordinator_copy_from_just_before_a_power_loss_is_refused`, which observes the fsyncs through a preloaded library, and
 `coordinator/src/tests/witnesses.rs`. The tester's script reverts `lineage.last` although it was fsynced, so no fix can pass it.

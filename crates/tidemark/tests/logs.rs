@@ -263,11 +263,12 @@ async fn a_log_survives_a_silent_member_and_the_restart_of_another() {
 
     let excluded = cluster.get_node("ingest-2");
     excluded.send_signal(libc::SIGCONT);
+    // The resumed process can answer a probe before it reads its exclusion.
+    let read_log = || std::fs::read_to_string(cluster.get_directory().join("logs/ingest-2.log")).unwrap();
+    wait_until("the excluded process restarts", || read_log().contains("while it was silent; restarting")).await;
     common::http::HttpClient::new(&excluded.http_address).wait_for_response("/readyz", 200, "ready").await;
     wait_until_replicated(&cluster).await;
     assert_eq!(cluster.get_node("ingest-2").pid, excluded.pid, "the excluded worker has exited");
-    let log = std::fs::read_to_string(cluster.get_directory().join("logs/ingest-2.log")).unwrap();
-    assert!(log.contains("while it was silent; restarting"), "the excluded process has continued");
     workload.stop_and_verify(&cluster).await;
 }
 

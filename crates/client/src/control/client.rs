@@ -96,6 +96,7 @@ impl ControlClient {
         let metadata = self.wait_for_metadata(registered.metadata_version).await;
         let node = metadata.find_node(&registration.name).context("the node was removed while it registered")?;
         (self.node_id, self.incarnation) = (node.id, registered.metadata_version);
+        *self.get_feed().own_incarnation.lock() = Some((node.id, node.incarnation));
         // Most nodes never send another request, and an open connection costs the leader its heartbeats.
         self.state.coordinators.iter().for_each(RpcClient::disconnect);
         let is_worker = node.role.is_worker();
@@ -123,6 +124,7 @@ impl ControlClient {
             // A node that has left the deployment gets a new identifier when its name returns.
             let node = metadata.get_node(self.node_id).or_else(|| metadata.find_node(name));
             node.is_some_and(|node| node.incarnation > self.incarnation)
+                || *self.get_feed().own_incarnation.lock() > Some((self.node_id, self.incarnation))
         };
         self.watch_metadata().wait_for(is_superseded).await.expect("the feed outlives its clients");
         Superseded

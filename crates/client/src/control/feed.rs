@@ -28,6 +28,9 @@ pub(super) struct Feed {
     /// The term of the last epoch of `lineage`, with its leader.
     pub(super) leader: watch::Sender<Option<(u64, NodeId)>>,
     pub(super) metadata: watch::Sender<Arc<Metadata>>,
+    /// This node once it has registered, with its latest incarnation. Watchers of `metadata` can skip the last version that
+    /// has the node.
+    pub(super) own_incarnation: Mutex<Option<(NodeId, u64)>>,
     pub(super) published: watch::Sender<OracleValue>,
     pub(super) compaction: watch::Sender<Arc<Compaction>>,
     pub(super) summary: watch::Sender<Arc<FrontierSummary>>,
@@ -45,6 +48,7 @@ impl Feed {
             lost_cuts: SetOnce::new(),
             leader: watch::Sender::default(),
             metadata: watch::Sender::default(),
+            own_incarnation: Mutex::default(),
             published: watch::Sender::default(),
             compaction: watch::Sender::default(),
             summary: watch::Sender::default(),
@@ -93,10 +97,10 @@ impl Feed {
     fn apply_event(&self, event: &FeedEvent) -> Result<(), MetadataGap> {
         match event {
             FeedEvent::Lineage(_) => {}
-            FeedEvent::Snapshot(metadata) => drop(self.metadata.send_replace(metadata.clone())),
+            FeedEvent::Snapshot(metadata) => self.set_metadata(metadata.clone()),
             FeedEvent::Update(update) => {
                 let next = self.metadata.borrow().apply_update(update).map_err(|_| MetadataGap)?;
-                self.metadata.send_replace(Arc::new(next));
+                self.set_metadata(Arc::new(next));
             }
             FeedEvent::Cut(cut) => drop(self.cuts.send(cut.clone())),
             FeedEvent::Published(value) => self.record_published(*value),
@@ -107,6 +111,15 @@ impl Feed {
             FeedEvent::Summary(summary) => drop(self.summary.send_replace(summary.clone())),
         }
         Ok(())
+    }
+
+    fn set_metadata(&self, metadata: Arc<Metadata>) {
+        if let Some((id, incarnation)) = &mut *self.own_incarnation.lock()
+            && let Some(node) = metadata.get_node(*id)
+        {
+            *incarnation = node.incarnation;
+        }
+        self.metadata.send_replace(metadata);
     }
 
     /// Sends the published value to this relay's group again.
