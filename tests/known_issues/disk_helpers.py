@@ -2,7 +2,6 @@
 
 import atexit
 import os
-import re
 import shutil
 import subprocess
 import sys
@@ -10,7 +9,7 @@ import tempfile
 import threading
 import time
 
-from harness import Cluster, is_error
+from harness import Cluster
 
 IS_CONTROL = "--control" in sys.argv[2:]
 
@@ -29,22 +28,6 @@ def commit_statement(connection, sql):
     """Runs `sql` and returns its commit timestamp."""
     connection.run_query(sql)
     return int(connection.run_query("SHOW last_commit_timestamp")[0][0])
-
-
-def list_exited_nodes(cluster):
-    return [key for key, process in cluster.processes.items() if process.poll() is not None]
-
-
-def grep_log(cluster, key, pattern):
-    return [line[:330] for line in cluster.read_log(key).splitlines() if re.search(pattern, line)]
-
-
-def query_with_retry(cluster, sql, timeout, index=0, statement_timeout=2):
-    """Repeats `sql` until it succeeds. Returns its rows, or the last SqlError after `timeout` seconds."""
-    deadline = time.monotonic() + timeout
-    while is_error(result := cluster.try_query(sql, index, statement_timeout)) and time.monotonic() < deadline:
-        time.sleep(0.2)
-    return result
 
 
 def mount_tmpfs(directory, size_mib):
