@@ -329,8 +329,10 @@ async fn named_statements_do_not_split_the_queries_of_a_pipeline() {
         CREATE MATERIALIZED VIEW copied IN CLUSTER cluster_0 AS SELECT id FROM scans;
         CREATE MATERIALIZED VIEW total IN CLUSTER cluster_1 AS SELECT count(*) FROM copied";
     query_rows(&writer, schema).await;
-    let mut reader = connect_raw(&cluster);
     query_rows(&writer, "INSERT INTO scans VALUES (1); COMMIT; TABLE total").await;
+    // The reader's floor follows the insert, and precedes the upper at which the view stops.
+    let mut reader = connect_raw(&cluster);
+    query_rows(&writer, "SELECT * FROM total AS OF mz_now()::bigint + 500").await;
     let worker = query_rows(&writer, "SELECT node FROM tidemark.placements WHERE name = 'copied'").await;
     cluster.get_node(&worker[0]).send_signal(libc::SIGSTOP);
     reader
