@@ -17,10 +17,14 @@ the dataflow evaluated every pair. Running the dataflow after an own write would
 row order, the rule of `OR`: a pair's error counts only while its outer row has no match. The test then showed a second case: the executor's nested loop
 skipped the keys after a match of `IN (SELECT 60 / pieces ...)`. For a definition it now evaluates all of them. K9 covers the subquery without an outer row.
 
-**What stays.** After an own write, a row of a table that no key of a join looks up is not evaluated, whereas the dataflow evaluates a condition on it. In
-PostgreSQL too, that error depends on the plan.
+**A written row that no join looks up** was not evaluated either. `check_written_rows` now applies the dataflow's own filters and maps of each table to the written rows.
 
-**Cost.** After an own write, a read of a stacked view probes the input views that it has not read, in one more round trip. Once a pair of a semi or anti
+**Still open.** If a join skips an input, the read misses the errors of that input's keys, aggregates and limits, and all of them above 16,384 written rows of a table.
+They are the needless errors of K9, which has the expected failure.
+
+**Cost.** After an own write, a read of a stacked view probes the input views that it has not read, in one more round trip, and a read of a fallible join evaluates the written rows.
+Once a pair of a semi or anti
 join has failed, a row that gains or loses its match evaluates its pairs again.
 
-**Tests.** `only_the_rows_that_a_transaction_sees_raise_errors` (view_consistency) and `a_subquery_has_the_same_errors_before_and_after_a_commit` (relational).
+**Tests.** `only_the_rows_that_a_transaction_sees_raise_errors` (view_consistency), `a_subquery_has_the_same_errors_before_and_after_a_commit` and
+`a_written_row_without_a_partner_fails_a_view_before_the_commit_too` (relational).

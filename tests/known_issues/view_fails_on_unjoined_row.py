@@ -1,6 +1,6 @@
-"""K9 and W14: a materialized view fails on a row that its join does not need, but only after that row's commit.
+"""A materialized view fails on a row that its join does not need. With --control no row fails.
 
-Expected: the query, and the view before and after the commit, return the same row. With --control no row fails.
+Expected: a view agrees with its query (K9), and a read before a commit with the one after it (W14).
 """
 
 from answer_helpers import IS_CONTROL, exit_with_verdict, start_small_cluster
@@ -10,10 +10,14 @@ connection = start_small_cluster().open_connection()
 connection.run_query(f"""
     CREATE TABLE loads (id int PRIMARY KEY, pallets int); INSERT INTO loads VALUES (1, 2);
     CREATE TABLE docks (dock int PRIMARY KEY, load_id int); INSERT INTO docks VALUES (7, 1);
-    CREATE MATERIALIZED VIEW heavy_docks AS {QUERY}""")
+    CREATE MATERIALIZED VIEW heavy_docks AS {QUERY};
+    CREATE MATERIALIZED VIEW dock_totals AS SELECT total
+        FROM docks LEFT JOIN (SELECT id, sum(100 / pallets) total FROM loads GROUP BY id) totals ON id = load_id""")
 connection.run_query(f"BEGIN; INSERT INTO loads VALUES (2, {int(IS_CONTROL)})")
-results = [connection.try_query("TABLE heavy_docks")]
+early_result = connection.try_query("TABLE dock_totals")
 connection.run_query("COMMIT")
-results += [connection.try_query(QUERY), connection.try_query("TABLE heavy_docks")]
-violation = f"before the commit {results[0]}, one-shot {results[1]}, after the commit {results[2]}"
-exit_with_verdict([] if results == [[("7",)]] * 3 else [violation])
+comparisons = [
+    ("one-shot", connection.try_query(QUERY), connection.try_query("TABLE heavy_docks")),
+    ("before the commit", early_result, connection.try_query("TABLE dock_totals")),
+]
+exit_with_verdict([f"{name} {rows}, after the commit {stored}" for name, rows, stored in comparisons if rows != stored])

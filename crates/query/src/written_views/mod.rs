@@ -10,6 +10,7 @@
 //! has the errors of each view that it reads, even if a join needs none of that view's rows.
 
 mod affected_rows;
+mod source_errors;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -125,7 +126,11 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
         while let Some(reader) = pending.pop() {
             let is_view = |id: &CollectionId| find_definition(catalog, *id).is_some();
             let Some(definition) = find_definition(catalog, reader) else { continue };
-            if self.checked_views.lock().contains(&reader) || !definition.list_collections().iter().any(is_view) {
+            if self.checked_views.lock().contains(&reader) {
+                continue;
+            }
+            self.check_written_rows(context, definition).await?;
+            if !definition.list_collections().iter().any(is_view) {
                 continue;
             }
             for input in optimize(definition.clone(), catalog).list_collections().into_iter().filter(is_view) {

@@ -2,7 +2,7 @@
 
 use tokio_postgres::Client;
 
-use crate::common::{TestCluster, format_rows, query_rows};
+use crate::common::{TestCluster, format_rows, query_error, query_rows};
 
 const SETUP: &str = "CREATE TABLE trips (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 2;
     CREATE TABLE crates (id int PRIMARY KEY, trip int, pieces int) PARTITION BY HASH (id) PARTITIONS 2;
@@ -55,4 +55,24 @@ async fn a_subquery_has_the_same_errors_before_and_after_a_commit() {
         }
         query_rows(&client, "DROP TABLE trips, crates CASCADE").await;
     }
+}
+
+#[tokio::test]
+async fn a_written_row_without_a_partner_fails_a_view_before_the_commit_too() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    query_rows(&client, SETUP).await;
+    let views = "DELETE FROM crates WHERE pieces = 0; INSERT INTO trips VALUES (2);
+        CREATE MATERIALIZED VIEW pairs AS SELECT t.id, trip FROM trips t LEFT JOIN crates c ON c.id = t.id AND 24 % pieces = 0;
+        CREATE MATERIALIZED VIEW pair_count AS SELECT count(*) FROM pairs";
+    query_rows(&client, views).await;
+    let write = "INSERT INTO crates VALUES (9, 1, 0)";
+    for read in ["SELECT * FROM pairs WHERE id = 2", "TABLE pair_count"] {
+        assert_eq!(query_error(&client, &format!("BEGIN; {write}; {read}")).await.0, "22012", "{read}");
+        query_rows(&client, "ROLLBACK").await;
+        let corrected = format!("BEGIN; {write}; UPDATE crates SET pieces = 1; {read}; ROLLBACK");
+        assert_eq!(query_rows(&client, &corrected).await.len(), 1, "{read}");
+    }
+    query_rows(&client, write).await;
+    assert_eq!(query_error(&client, "TABLE pair_count").await.0, "22012");
 }
