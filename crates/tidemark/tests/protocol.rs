@@ -6,7 +6,7 @@ use std::io::{BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
 
-use common::{TIMEOUT, TestCluster, query_rows, wait_until};
+use common::{TIMEOUT, TestCluster, query_rows, wait_until, wait_until_rows};
 use rand::prelude::*;
 use tidemark_conformance::ScratchPostgres;
 
@@ -337,6 +337,8 @@ async fn named_statements_do_not_split_the_queries_of_a_pipeline() {
     cluster.get_node(&worker[0]).send_signal(libc::SIGSTOP);
     reader
         .exchange_messages(&encode_query("SET transaction_isolation = 'serializable'; SET statement_timeout = '20s'"));
+    query_rows(&writer, "INSERT INTO scans VALUES (2)").await;
+    wait_until_rows(&writer, "SELECT lag_ms > 1000 FROM tidemark.frontiers WHERE name = 'total'", &["t"]).await;
     wait_until(async || {
         let explanation = query_rows(&writer, "EXPLAIN TIMESTAMP FOR SELECT * FROM total").await.concat();
         if explanation.contains("lagging") { Ok(()) } else { Err(explanation) }

@@ -44,12 +44,12 @@ impl Session {
         Ok(())
     }
 
-    /// Executes `RESET ALL`. A transaction that has a snapshot keeps the isolation that selected it.
+    /// Executes `RESET ALL`. A transaction keeps the isolation that has selected its snapshot, or that `ROLLBACK TO` restores.
     pub(super) fn reset_settings(&mut self) -> SqlResult<()> {
         self.pin_access_mode();
         let isolation = self.settings.isolation;
         self.settings.reset_all();
-        if self.transaction.snapshot.is_some() {
+        if self.transaction.snapshot.is_some() || self.transaction.has_savepoints() {
             self.settings.set_value(ISOLATION_SETTING, Some(&format_isolation(isolation)), true)?;
         }
         Ok(())

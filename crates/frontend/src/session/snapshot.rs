@@ -255,6 +255,8 @@ impl Session {
                     return Ok(snapshot);
                 }
                 Err(SelectionError::AheadOfOracle(selection)) => {
+                    // The wait has no bound, and the next iteration takes a new hold.
+                    drop(snapshot);
                     Box::pin(self.wait_until_published(selection.timestamp)).await?
                 }
                 Err(error) => return Err(convert_selection_error(error, request, &snapshot)),

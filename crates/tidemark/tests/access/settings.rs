@@ -188,3 +188,12 @@ async fn pg_cursors_lists_the_open_cursors_of_the_session() {
     ];
     assert_same_results(&cluster.connect(0).await, &connect_to(&postgres.get_url()).await, &statements).await;
 }
+
+#[tokio::test]
+async fn reset_all_under_a_savepoint_keeps_the_mode_of_the_transaction() {
+    let cluster = TestCluster::start_small();
+    let client = connect_to(&format!("{}?options=--transaction_isolation%3Dserializable", cluster.get_url(0))).await;
+    query_rows(&client, "BEGIN ISOLATION LEVEL STRICT SERIALIZABLE; SAVEPOINT s; RESET ALL").await;
+    assert_eq!(query_rows(&client, SHOW_ISOLATION).await, ["strict serializable"]);
+    assert_eq!(query_rows(&client, &format!("COMMIT; {SHOW_ISOLATION}")).await, ["serializable"]);
+}

@@ -4,6 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use tidemark_runtime::timing::{LONG_CALL_TIMEOUT, OPERATION_TIMEOUT};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+use tokio_postgres::Client;
 
 use super::{connect_and_send, encode_frame, encode_query, encode_startup};
 use crate::common::http::HttpClient;
@@ -14,6 +15,29 @@ const COUNT_HOLDS: &str = "SELECT count(*) FROM tidemark.holds WHERE kind = 'sna
 /// Returns whether the server has neither answered on `stream` nor closed it.
 fn is_waiting(stream: &TcpStream) -> bool {
     stream.try_read(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+}
+
+/// Asserts that the two sessions besides `observer` have no snapshot hold.
+async fn assert_no_hold(cluster: &TestCluster, observer: &Client) {
+    wait_until_rows(observer, "SELECT count(*) FROM pg_stat_activity", &["3"]).await;
+    // A frontend reports a hold only once it is older than the standing hold. A later transaction measures that age.
+    query_rows(observer, "CREATE TABLE later_timestamp (id int)").await;
+    let reader = cluster.connect(0).await;
+    let process_id = &query_rows(&reader, "BEGIN; SELECT * FROM docks; SELECT pg_backend_pid()").await[0];
+    wait_until_rows(observer, &format!("{COUNT_HOLDS} AND pid = {process_id} AND age_ms > 4000"), &["1"]).await;
+    assert_eq!(query_rows(observer, COUNT_HOLDS).await, ["1"]);
+}
+
+#[tokio::test]
+async fn a_read_that_awaits_a_future_timestamp_has_no_hold() {
+    let cluster = TestCluster::start_small();
+    let observer = cluster.connect(0).await;
+    let future = &query_rows(&observer, "CREATE TABLE docks (id int); SELECT mz_now()::bigint + 900000").await[0];
+    let mut streams = Vec::new();
+    for sql in [format!("SELECT * FROM docks AS OF {future}"), format!("SET min_timestamp = {future}; TABLE docks")] {
+        streams.push(connect_and_send(&cluster, 0, &[encode_startup("postgres"), encode_query(&sql)].concat()).await);
+    }
+    assert_no_hold(&cluster, &observer).await;
 }
 
 #[cfg(target_os = "linux")]
@@ -44,13 +68,7 @@ async fn a_write_or_ddl_that_awaits_its_sync_has_no_hold() {
         let request = [encode_startup("postgres"), parse, encode_message(b'B', &[0; 8]), encode_message(b'E', &[0; 5])];
         streams.push(connect_and_send(&cluster, 0, &request.concat()).await);
     }
-    wait_until_rows(&observer, "SELECT count(*) FROM pg_stat_activity", &["3"]).await;
-    // A frontend reports a hold only once it is older than the standing hold. A later transaction measures that age.
-    query_rows(&observer, "CREATE TABLE later_timestamp (id int)").await;
-    let reader = cluster.connect(0).await;
-    let process_id = &query_rows(&reader, "BEGIN; SELECT * FROM docks; SELECT pg_backend_pid()").await[0];
-    wait_until_rows(&observer, &format!("{COUNT_HOLDS} AND pid = {process_id} AND age_ms > 4000"), &["1"]).await;
-    assert_eq!(query_rows(&observer, COUNT_HOLDS).await, ["1"]);
+    assert_no_hold(&cluster, &observer).await;
 
     for stream in &mut streams {
         stream.write_all(&encode_message(b'S', &[])).await.unwrap();
