@@ -15,6 +15,7 @@ use tidemark_runtime::pool::{self, Priority};
 use tidemark_store::Changes;
 
 use super::directory::{PartReader, count_batch_bytes};
+use super::survey::find_earlier_span;
 use super::{HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile};
 
 /// What the nodes that are up have from some time onwards.
@@ -40,12 +41,19 @@ pub struct ArchiveCopier {
     last_copy: CopyPosition,
     /// The same for a copy of times before an interval, which must not cost the end of the archive a snapshot.
     last_backfill: CopyPosition,
+    /// Whether no later comparison adds the times that this copy skips.
+    is_backup: bool,
 }
 
 impl ArchiveCopier {
     /// Creates a copier that writes `archive` to `directory`.
     pub fn new(client: HistoryClient, directory: Arc<HistoryDirectory>, archive: PartitionId) -> Self {
-        Self { client, directory, archive, last_copy: None, last_backfill: None }
+        Self { client, directory, archive, last_copy: None, last_backfill: None, is_backup: false }
+    }
+
+    /// Like [`Self::new`], but a copy with missing times is complete exactly if enough workers prove them gone.
+    pub fn new_for_backup(client: HistoryClient, directory: Arc<HistoryDirectory>, archive: PartitionId) -> Self {
+        Self { is_backup: true, ..Self::new(client, directory, archive) }
     }
 
     /// Returns the time after the last one that the directory can read, or 0.
@@ -124,9 +132,11 @@ impl ArchiveCopier {
         candidates.sort_by_key(|(_, node)| {
             (*node != cluster.node_id, Some(*node) != last_node, is_expiring && !archivers.contains(node))
         });
-        let mut result = SearchResult::default();
+        let (mut result, mut witnesses) = (SearchResult::default(), Vec::new());
         for (partition, node) in candidates {
-            match self.client.fetch_span(HistorySource::new(node, partition), from).await {
+            let response = self.client.fetch_span(HistorySource::new(node, partition), from).await;
+            witnesses.extend(response.is_ok().then_some(node));
+            match response {
                 Ok(Some(span)) if result.best.is_none_or(|(_, best)| span.since < best.since) => {
                     let best = Some((HistorySource { node, partition, process_nonce: Some(span.process_nonce) }, span));
                     if span.since == from {
@@ -139,6 +149,12 @@ impl ArchiveCopier {
                 Err(_) if archivers.contains(&node) => result.has_silent_archiver = true,
                 Err(_) => result.has_silent_replica = true,
             }
+        }
+        if self.is_backup {
+            let known_since = result.best.map_or(Timestamp::MAX, |(_, span)| span.since);
+            let earlier = find_earlier_span(&self.client, self.archive, from, known_since, &witnesses).await;
+            result.has_silent_archiver = earlier.is_err();
+            result.best = earlier.ok().flatten().or(result.best);
         }
         result
     }

@@ -23,6 +23,7 @@ mod held_changes;
 mod reader;
 mod server;
 mod supervisor;
+mod survey;
 #[cfg(test)]
 mod tests;
 

@@ -29,7 +29,7 @@ pub(super) async fn copy_archives(
     let mut waits_for_views = true;
     for item in catalog.list_collections() {
         for archive in item.list_archives() {
-            let mut copier = ArchiveCopier::new(client.clone(), files.clone(), archive);
+            let mut copier = ArchiveCopier::new_for_backup(client.clone(), files.clone(), archive);
             let is_discarded = || {
                 let metadata = client.get_cluster().get_metadata();
                 metadata.catalog.get_item(item.id).is_none_or(|current| current.get_retain_history_ms() == 0)
@@ -81,7 +81,9 @@ async fn copy_archive(
         let is_last_attempt = backoff.get_delay() == backoff.get_max_delay() || is_discarded();
         match result {
             Ok(true) if has_reached_end || is_last_attempt || !waits_for_replica => return Ok(has_reached_end),
-            Ok(_) => ensure!(!is_last_attempt, "an ingest worker that is up does not answer"),
+            Ok(_) => {
+                ensure!(!is_last_attempt, "too few of the ingest workers with its archive answer; see `tidemark logs`")
+            }
             Err(error) if is_last_attempt || !error.is::<Refusal>() => return Err(error),
             Err(_) => {}
         }

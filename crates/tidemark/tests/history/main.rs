@@ -1,6 +1,7 @@
 //! History on disk: spilled changes, archives, their quota, and backups.
 
 mod archives;
+mod backups;
 #[path = "../common/mod.rs"]
 mod common;
 mod limits;

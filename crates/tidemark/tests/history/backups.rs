@@ -1,0 +1,110 @@
+//! A backup has every retained time of its deployment, and needs only a majority of the workers for that.
+
+use std::path::Path;
+use std::time::Duration;
+
+use crate::*;
+
+/// Kills `name` and waits for its next process, which has neither logs nor history.
+async fn replace_disk(cluster: &TestCluster, name: &str) {
+    let node = cluster.get_node(name);
+    node.send_signal(libc::SIGSTOP);
+    for directory in ["history", "logs"] {
+        std::fs::rename(node.data_dir.join(directory), node.data_dir.join(format!("{directory}.lost"))).unwrap();
+    }
+    node.send_signal(libc::SIGKILL);
+    wait_until(async || (cluster.get_node(name).pid != node.pid).then_some(()).ok_or("not restarted".into())).await;
+}
+
+async fn wait_for_status(client: &Client, node: &str, expected: &str) {
+    wait_until_true(client, &format!("SELECT status = '{expected}' FROM tidemark.nodes WHERE name = '{node}'")).await;
+}
+
+async fn assert_restored(backup_directory: &Path, reads: &RecordedReads) {
+    let (target, client) = start_cluster(1, &[]).await;
+    let output = target.run_tool(&["restore", backup_directory.to_str().unwrap()]);
+    assert!(output.status.success(), "{output:?}");
+    reads.assert_retained(&client).await;
+}
+
+/// One worker with the view's archive is paused, and the other `replica_count - 1` have lost it.
+async fn check_backup_during_outage(replica_count: usize) {
+    let replicas = format!("--set=coordinator.log-replicas={replica_count}");
+    let (cluster, client) = start_cluster(2 * replica_count, &[&replicas, "--restart-delay=100ms"]).await;
+    let schema = "CREATE TABLE notes (id int PRIMARY KEY, version int) PARTITION BY HASH (id) PARTITIONS 1;
+        CREATE MATERIALIZED VIEW latest WITH (RETAIN HISTORY FOR '1h') AS SELECT max(version) FROM notes";
+    query_rows(&client, schema).await;
+    let mut reads = RecordedReads::new(&["SELECT * FROM latest"]);
+    for version in 0..3 {
+        query_rows(&client, &format!("INSERT INTO notes VALUES ({version}, {version})")).await;
+        reads.record_results(&client).await;
+    }
+    let last_timestamp = reads.record_results(&client).await;
+    wait_until_archived(&client, "latest", last_timestamp, replica_count).await;
+    wait_until_compacted(&client, "notes", last_timestamp).await;
+    cluster.get_node("compute-0").send_signal(libc::SIGKILL);
+    query_rows(&client, "INSERT INTO notes VALUES (9, 9)").await;
+    reads.record_results(&client).await;
+    let archivers = query_rows(&client, "SELECT node FROM tidemark.archives").await;
+    cluster.get_node(&archivers[0]).send_signal(libc::SIGSTOP);
+    for name in &archivers[1..] {
+        replace_disk(&cluster, name).await;
+        wait_for_metric(&cluster, name, "tidemark_history_file_bytes", |byte_count| byte_count > 0.0).await;
+    }
+    wait_for_status(&client, &archivers[0], "down").await;
+
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = tokio::process::Command::new(common::get_binary_path());
+    command.arg("backup").arg(directory.path()).arg("--data-dir").arg(cluster.get_directory());
+    let mut backup = command.kill_on_drop(true).spawn().unwrap();
+    // A backup that does not wait for the worker ends within this time.
+    drop(tokio::time::timeout(Duration::from_secs(3), backup.wait()).await);
+    cluster.get_node(&archivers[0]).send_signal(libc::SIGCONT);
+    assert!(backup.wait().await.unwrap().success());
+    drop(cluster);
+    assert_restored(directory.path(), &reads).await;
+}
+
+#[tokio::test]
+async fn a_backup_waits_for_the_only_copy_of_an_archive() {
+    check_backup_during_outage(1).await;
+}
+
+#[tokio::test]
+async fn a_replaced_disk_proves_no_time_gone() {
+    check_backup_during_outage(2).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_backup_needs_no_answer_from_a_replica_that_catches_up() {
+    // SAFETY: ignoring a signal has no preconditions. The nodes inherit it, so a file size limit gives them errors.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+    let (cluster, client) = start_cluster(3, &["--restart-delay=100ms"]).await;
+    query_rows(&client, "CREATE TABLE notes (id int PRIMARY KEY, body text)").await;
+    query_rows(&client, "INSERT INTO notes VALUES (1, repeat('x', 500000))").await;
+    wait_until_compacted(&client, "notes", query_integer(&client, "SELECT mz_now()").await).await;
+    query_rows(&client, "ALTER TABLE notes SET (RETAIN HISTORY FOR '1h')").await;
+    let mut reads = RecordedReads::new(&["SELECT count(*) FROM notes"]);
+    wait_until_archived(&client, "notes", 0, 3).await;
+    reads.record_results(&client).await;
+
+    // The new process cannot start its catch-up before the limit, nor finish it afterwards.
+    cluster.get_node("ingest-1").send_signal(libc::SIGSTOP);
+    wait_for_status(&client, "ingest-1", "down").await;
+    let coordinator = cluster.get_node("coordinator-0");
+    coordinator.send_signal(libc::SIGSTOP);
+    replace_disk(&cluster, "ingest-1").await;
+    let limit = Some((100_000, rlimit::INFINITY));
+    rlimit::prlimit(cluster.get_node("ingest-1").pid, rlimit::Resource::FSIZE, limit, None).unwrap();
+    coordinator.send_signal(libc::SIGCONT);
+    wait_for_status(&client, "ingest-1", "up").await;
+    query_rows(&client, "INSERT INTO notes VALUES (2, '')").await;
+    reads.record_results(&client).await;
+
+    let directory = tempfile::tempdir().unwrap();
+    let output = cluster.run_tool(&["backup", directory.path().to_str().unwrap()]);
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+    drop(cluster);
+    assert_restored(directory.path(), &reads).await;
+}
