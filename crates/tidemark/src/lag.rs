@@ -83,6 +83,22 @@ pub fn find_lags(control: &ControlClient, metadata: &Metadata) -> BTreeMap<Colle
     diagnosis.find_lags()
 }
 
+/// Lists the replicas that have stopped although their view runs on other workers. Such a view does not lag.
+pub fn list_stopped_replicas(metadata: &Metadata, summary: &FrontierSummary) -> BTreeSet<(CollectionId, NodeId)> {
+    let is_running = |partition, node: NodeId| {
+        metadata.get_node(node).is_some_and(|node| node.status == NodeStatus::Up)
+            && !summary.is_hydrating(partition, node)
+    };
+    let stopped = summary.exceptions.iter().filter(|(_, exception)| exception.is_stopped).map(|(replica, _)| *replica);
+    let has_running_view = |(partition, node): &(PartitionId, NodeId)| {
+        let Some(layout) = metadata.layouts.get(&partition.collection) else { return false };
+        let mut current = layout.get_current().list_partitions(partition.collection);
+        current.clone().any(|(id, nodes)| id == *partition && nodes.contains(node))
+            && current.all(|(id, nodes)| nodes.iter().any(|other| is_running(id, *other)))
+    };
+    stopped.filter(has_running_view).map(|(partition, node)| (partition.collection, node)).collect()
+}
+
 struct Diagnosis<'a> {
     metadata: &'a Metadata,
     summary: &'a FrontierSummary,

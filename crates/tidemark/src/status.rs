@@ -25,6 +25,11 @@ pub async fn print_status(target: TargetOptions) -> anyhow::Result<()> {
     });
     print_oldest("Lagging views", &["name", "cause", "lag"], lagging.collect());
 
+    let stopped = lag::list_stopped_replicas(&metadata, &control.get_summary()).into_iter().filter_map(|(id, node)| {
+        Some(vec![metadata.catalog.get_item(id)?.name.to_string(), metadata.get_node(node)?.name.clone()])
+    });
+    print_table("Stopped replicas of running views", &["name", "worker"], stopped.collect());
+
     // Range holds are routinely older than any transaction, and would push those off one common list.
     for (title, is_range) in [("Oldest holds of frontends", false), ("Oldest holds of collections", true)] {
         let holds = description.holds.iter().filter(|hold| hold.collection.is_some() == is_range).map(|hold| {

@@ -2,7 +2,7 @@
 //!
 //! Every node reports its process. Coordinators that follow a leader also report the state of the whole deployment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use metrics::{counter, gauge};
 use metrics_exporter_prometheus::PrometheusBuilder;
@@ -91,6 +91,8 @@ fn record_collections(control: &ControlClient, metadata: &Metadata) {
         gauge!("tidemark_collection_lag_seconds", "collection" => item.name.to_string(), "cause" => lag.cause.get_label())
             .set(lag.lag_ms as f64 / 1e3);
     }
+    let stopped_replicas = lag::list_stopped_replicas(metadata, &control.get_summary());
+    let degraded_views = BTreeSet::from_iter(stopped_replicas.into_iter().map(|(view, _)| view));
     for cluster in catalog.list_clusters() {
         let views = catalog
             .list_items()
@@ -98,7 +100,9 @@ fn record_collections(control: &ControlClient, metadata: &Metadata) {
         let lacks_replica = |partition| {
             count_live_nodes(metadata, metadata.get_replicas(partition)) < cluster.replication_factor as usize
         };
-        let view_count = views.filter(|view| metadata.list_partitions(view.id).any(lacks_replica)).count();
+        let view_count = views
+            .filter(|view| degraded_views.contains(&view.id) || metadata.list_partitions(view.id).any(lacks_replica))
+            .count();
         gauge!("tidemark_underreplicated_views", "cluster" => cluster.name.clone()).set(view_count as f64);
     }
 }

@@ -82,6 +82,12 @@ fn check_worker(control: &ControlClient) -> Result<(), String> {
     if hydrating_count > 0 {
         return Err(format!("{hydrating_count} replicas are hydrating"));
     }
+    // The restart of another worker would stop the last replica of such a view.
+    let stopped_replicas = lag::list_stopped_replicas(&control.get_metadata(), &summary);
+    let stopped_count = stopped_replicas.iter().filter(|(_, worker)| *worker == node).count();
+    if stopped_count > 0 {
+        return Err(format!("{stopped_count} views have stopped here and run on other workers; see `tidemark status`"));
+    }
     let published = control.get_published().timestamp;
     let lag_ms = summary.lagging_nodes.get(&node).map_or(0, |upper| published.saturating_sub(*upper));
     let is_current = lag_ms <= MAX_WORKER_LAG_MS || lag_ms <= compute_input_lag_ms(control) + MAX_WORKER_LAG_MS;

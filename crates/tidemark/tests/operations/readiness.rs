@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 
-use crate::SMALL_CLUSTER;
 use crate::common::http::HttpClient;
 use crate::common::proxied_frontend::ProxiedFrontend;
 use crate::common::{TestCluster, query_rows, wait_until};
+use crate::deployment::SecureDeployment;
+use crate::{SMALL_CLUSTER, expect_success};
 
 #[cfg(target_os = "linux")]
 #[tokio::test]
@@ -58,6 +59,40 @@ async fn a_frontend_that_is_cut_off_from_the_leader_is_not_ready() {
         Ok(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_worker_is_not_ready_while_a_view_has_stopped_only_there() {
+    let mut deployment = SecureDeployment::start().await;
+    let connection = deployment.connect(0).await;
+    for sql in [
+        "CREATE TABLE items (id int PRIMARY KEY, value int)",
+        "INSERT INTO items SELECT i, i FROM generate_series(1, 20000) AS i",
+        "CREATE MATERIALIZED VIEW whole IN CLUSTER cluster_0 AS SELECT count(DISTINCT value) FROM items",
+        "CREATE MATERIALIZED VIEW split IN CLUSTER cluster_0 WITH (PARTITIONS = 2) AS
+            SELECT value % 7 AS remainder, count(DISTINCT value) FROM items GROUP BY 1",
+        "TABLE whole; TABLE split",
+    ] {
+        connection.execute_sql(sql).await.unwrap();
+    }
+    let token = std::fs::read_to_string(deployment.get_path("certificates/metrics.token")).unwrap();
+    let coordinator =
+        deployment.get_http_client("coordinator-0").with_authorization(format!("Bearer {}", token.trim()));
+    let format_series = |count| format!("tidemark_underreplicated_views{{cluster=\"cluster_0\"}} {count}");
+    deployment.stop_node("compute-2").await;
+    deployment.start_node("compute-2", &["--view-memory-limit-bytes=50000"]);
+    deployment.get_http_client("compute-2").wait_for_response("/readyz", 503, "2 views have stopped").await;
+    coordinator.wait_for_response("/metrics", 200, &format_series(2)).await;
+    wait_until(async || {
+        let status = expect_success(deployment.run_tool(&["status"]).await);
+        let is_listed = |view| status.lines().any(|line| line.contains(view) && line.contains("compute-2"));
+        (is_listed("public.whole") && is_listed("public.split")).then_some(()).ok_or(status)
+    })
+    .await;
+    deployment.stop_node("compute-2").await;
+    deployment.start_node("compute-2", &[]);
+    deployment.wait_until_all_ready().await;
+    coordinator.wait_for_response("/metrics", 200, &format_series(0)).await;
 }
 
 /// Returns the index of the coordinator leader, or the output of `tidemark status` if it names none.
