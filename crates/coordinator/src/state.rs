@@ -32,6 +32,9 @@ pub(crate) struct Command {
     /// The leader's epoch in the [`Lineage`]. Commands of format 1 have none.
     #[serde(default)]
     pub(crate) epoch: Option<u64>,
+    /// In the first command of an epoch, the leader's [results version](tidemark_runtime::format_results_version).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) results_version: Option<String>,
     pub(crate) skipped_ms: u64,
     pub(crate) update: Option<Arc<MetadataUpdate>>,
     /// The results of the requests that this command handles.
@@ -107,6 +110,9 @@ impl State {
         }
         self.check_command(command)?;
         if let Some(epoch) = command.epoch {
+            if self.lineage.get_epoch() != Some(epoch) {
+                self.lineage.record_results_version(command.results_version.clone(), cut.timestamp);
+            }
             self.lineage.enter_epoch(epoch);
             self.lineage.record_cut(cut.previous, cut.timestamp)?;
         }

@@ -190,7 +190,9 @@ impl LeaderTerm {
 
     fn build_command(&self, wall_clock_ms: u64, now_ms: u64) -> Command {
         let (mut leader, state) = (self.leader.lock(), self.coordinator.state.read());
-        let command = Command { epoch: Some(self.get_epoch()), ..leader.build_command(&state, wall_clock_ms, now_ms) };
+        let epoch = Some(self.get_epoch());
+        let results_version = (state.lineage.get_epoch() != epoch).then(tidemark_runtime::format_results_version);
+        let command = Command { epoch, results_version, ..leader.build_command(&state, wall_clock_ms, now_ms) };
         // Once in the log, an invalid command would stop every coordinator at every start.
         state.check_command(&command).expect("the leader builds only valid commands");
         if leader.has_plan_requests() {

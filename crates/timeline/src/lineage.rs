@@ -36,6 +36,13 @@ pub struct Lineage {
     #[serde(default)]
     first_cut: Option<Timestamp>,
     epochs: VecDeque<Epoch>,
+    /// The results version of the last epoch's build, unless that build recorded none.
+    #[serde(default)]
+    results_version: Option<String>,
+    /// The first cut of each epoch that has another results version than its predecessor. Each takes a restart of the
+    /// whole deployment with another build, so the list stays short.
+    #[serde(default)]
+    upgrades: Vec<Timestamp>,
 }
 
 /// The error with which a node stops if the coordinators' history lacks a cut that the node has seen.
@@ -69,6 +76,19 @@ impl Lineage {
     /// Returns whether `timestamp` precedes every epoch. Only a build of format 1 can have served such a time.
     pub fn is_before_first_epoch(&self, timestamp: Timestamp) -> bool {
         self.first_cut.is_some_and(|first_cut| timestamp < first_cut)
+    }
+
+    /// Returns the first cut after `timestamp` of a build that can evaluate a query differently than its predecessor.
+    pub fn find_upgrade_after(&self, timestamp: Timestamp) -> Option<Timestamp> {
+        self.upgrades.iter().copied().find(|first_cut| timestamp < *first_cut)
+    }
+
+    /// Records the results `version` of the build whose epoch is about to start with `first_cut`.
+    pub fn record_results_version(&mut self, version: Option<String>, first_cut: Timestamp) {
+        if version != self.results_version && !self.epochs.is_empty() {
+            self.upgrades.push(first_cut);
+        }
+        self.results_version = version;
     }
 
     /// If `timestamp` lies between two epochs and is adjacent to no cut, returns the last cut before it.
@@ -191,6 +211,17 @@ mod tests {
         }
         let gap = (0..50).filter_map(|timestamp| Some((timestamp, lineage.find_cut_before_gap(timestamp)?)));
         assert_eq!(Vec::from_iter(gap), [(22, 20), (23, 20)]);
+    }
+
+    #[test]
+    fn only_a_change_of_the_results_version_is_an_upgrade() {
+        let mut lineage = Lineage::default();
+        let epochs = [(10, "3/a", 0), (20, "3/a", 0), (30, "3/b", 30), (40, "3/b", 30), (50, "3/a", 50)];
+        for (first_cut, version, expected) in epochs {
+            lineage.record_results_version(Some(version.into()), first_cut);
+            lineage.enter_epoch(first_cut);
+            assert_eq!((0..60).find(|timestamp| lineage.find_upgrade_after(*timestamp).is_none()), Some(expected));
+        }
     }
 
     #[test]

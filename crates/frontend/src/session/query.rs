@@ -28,8 +28,8 @@ use crate::server::Frontend;
 use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};
 use crate::subscribe::{
-    SubscribedQuery, Subscription, SubscriptionRequest, check_no_added_column, check_position, check_resume_time,
-    only_adds_result_columns,
+    SubscribedQuery, Subscription, SubscriptionRequest, check_archived_views, check_no_added_column, check_position,
+    check_resume_time, only_adds_result_columns,
 };
 use crate::threads::{MAX_SESSION_THREAD_WORK_BYTES, move_task};
 
@@ -275,9 +275,12 @@ impl Session {
         let Action::Subscribe(plan) = &compiled.get_row_source().action else {
             return Err(SqlError::internal("SUBSCRIBE was compiled to another statement"));
         };
-        if as_of.is_some() && !plan.with_snapshot {
+        if as_of.is_some() {
             let lineage = self.frontend.node.control.watch_lineage();
-            check_resume_time(&plan.relation, timestamp, &lineage.borrow(), &catalog)?;
+            match plan.with_snapshot {
+                true => check_archived_views(&plan.relation, timestamp, up_to, &lineage.borrow(), &catalog)?,
+                false => check_resume_time(&plan.relation, timestamp, &lineage.borrow(), &catalog)?,
+            }
         }
         move_task(&self.frontend.background).await;
         let (parameters, context) = (&parameters.unpack(), &borrow_context!(self, timestamp));

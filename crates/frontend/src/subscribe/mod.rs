@@ -32,7 +32,7 @@ pub use self::definition::{SubscribedQuery, check_no_added_column, only_adds_res
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
 use self::input::InputStream;
-pub use self::position::{check_position, check_resume_time};
+pub use self::position::{check_archived_views, check_position, check_resume_time};
 use self::sequencer::{Event, Sequencer};
 use crate::security::access::ReadAccess;
 use crate::server::Frontend;

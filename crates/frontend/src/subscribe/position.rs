@@ -42,7 +42,8 @@ pub fn check_resume_time(
     lineage: &Lineage,
     catalog: &Catalog,
 ) -> SqlResult<()> {
-    if lineage.is_before_first_epoch(as_of) && !is_table_projection(relation, catalog) {
+    let is_other_build = lineage.is_before_first_epoch(as_of) || lineage.find_upgrade_after(as_of).is_some();
+    if is_other_build && !is_table_projection(relation, catalog) {
         let message = format!("timestamp {as_of} precedes an upgrade that can have changed the result of the query");
         return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a snapshot."));
     }
@@ -59,6 +60,27 @@ pub fn check_resume_time(
         return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint(hint));
     }
     Ok(())
+}
+
+/// Fails with 72000 if a subscription to `relation` from `as_of` would continue the rows that an earlier build has
+/// archived with the changes that this one computes.
+pub fn check_archived_views(
+    relation: &RelationExpr,
+    as_of: Timestamp,
+    up_to: Option<Timestamp>,
+    lineage: &Lineage,
+    catalog: &Catalog,
+) -> SqlResult<()> {
+    let Some(upgraded_at) = lineage.find_upgrade_after(as_of) else { return Ok(()) };
+    let mut inputs = relation.list_collections().into_iter().filter_map(|id| catalog.get_item(id));
+    let reads_archived_view = inputs.any(|item| item.as_table().is_none() && item.get_retain_history_ms() > 0);
+    if !reads_archived_view || up_to.is_some_and(|up_to| up_to <= upgraded_at) {
+        return Ok(());
+    }
+    let message =
+        format!("timestamp {as_of} precedes an upgrade that can have changed the rows of a materialized view");
+    let hint = format!("Subscribe UP TO {upgraded_at}, and then with a snapshot AS OF {upgraded_at}.");
+    Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint(hint))
 }
 
 /// Returns whether `relation` has only stored values, which are the same in every build.

@@ -17,8 +17,9 @@ use tidemark_runtime::fs::File;
 
 use crate::files;
 
-/// Version 2 has the layout of version 1, and can hold datums and plans that a reader of version 1 does not know.
-const FORMAT_VERSION: u64 = 2;
+/// All versions have one layout. Version 2 adds datums and plans, and version 3 plans and fields of the catalog. A reader
+/// ignores unknown fields, so a release that adds one needs a new version.
+const FORMAT_VERSION: u64 = 3;
 const MANIFEST_FILE: &str = "manifest.json";
 /// Holds one record, the catalog.
 pub const CATALOG_FILE: &str = "catalog.bin";

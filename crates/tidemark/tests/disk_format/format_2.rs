@@ -3,7 +3,7 @@
 //! `fixtures/format-1/generate.py` wrote both with the build 0efc66b. They have the objects of the fixture of format 1,
 //! and those of `fixtures/format-2/history.sql`: archives, an added column and partitioned views. They never change.
 
-use crate::common::{TestCluster, query_error, query_rows};
+use crate::common::{TestCluster, query_error, query_integer, query_rows};
 use crate::format_1::{TOPOLOGY, check_objects, extract_archive_directory};
 
 const ARCHIVE: &str = "../format-2/files.tar.gz";
@@ -51,4 +51,53 @@ async fn a_backup_restores_whole() {
     assert!(output.status.success() && output.stderr.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
     check_history(&cluster).await;
     check_objects(&cluster, EXPECTED_FILE).await;
+}
+
+#[tokio::test]
+async fn only_stored_values_are_followed_across_the_upgrade() {
+    let mut cluster = TestCluster::start_in(extract_archive_directory(ARCHIVE, "data"), &TOPOLOGY);
+    let client = cluster.connect(0).await;
+    let old_time = query_integer(&client, "SELECT max(time) FROM past.marks").await;
+    query_rows(&client, "INSERT INTO past.loads VALUES (6, 2, 7)").await;
+    let time = query_integer(&client, "SHOW last_commit_timestamp").await;
+    let format_resume =
+        |query: &str, position| format!("SUBSCRIBE {query} WITH (SNAPSHOT = false) AS OF {position} UP TO {time} + 1");
+    // A restart neither forgets the upgrade nor counts as another one.
+    cluster.crash_and_restart();
+    let client = cluster.connect(0).await;
+    let computed = "(SELECT weight + 1 FROM past.loads)";
+    for query in [computed, "past.subtotals", "past.dock_weights"] {
+        let (state, message) = query_error(&client, &format_resume(query, old_time)).await;
+        assert!(state == "72000" && message.contains("upgrade"), "{query}: {message}");
+    }
+    assert_eq!(query_rows(&client, &format_resume(computed, time - 1)).await, [format!("{time}|1|8")]);
+    let sql = format_resume("(SELECT id FROM past.loads)", old_time);
+    assert_eq!(query_rows(&client, &sql).await, [format!("{time}|1|6")]);
+    assert_eq!(query_rows(&client, &format!("SUBSCRIBE {computed} AS OF {old_time} UP TO {time} + 1")).await.len(), 5);
+
+    let format_snapshot = |as_of, up_to| format!("SUBSCRIBE past.dock_weights AS OF {as_of} UP TO {up_to}");
+    let error = client.simple_query(&format_snapshot(old_time, time + 1)).await.unwrap_err();
+    let hint = error.as_db_error().and_then(|error| error.hint()).unwrap();
+    let upgraded_at: i64 = hint.split([' ', ',']).find_map(|word| word.parse().ok()).unwrap();
+    assert_eq!(query_rows(&client, &format_snapshot(old_time, upgraded_at)).await.len(), 2);
+    assert_eq!(query_rows(&client, &format_snapshot(upgraded_at, time + 1)).await.len(), 3);
+}
+
+#[tokio::test]
+async fn a_new_backup_has_a_version_that_the_release_of_format_2_refuses() {
+    let (cluster, directory) = (TestCluster::start_small(), tempfile::tempdir().unwrap());
+    let output = cluster.run_tool(&["backup", directory.path().to_str().unwrap()]);
+    assert!(output.status.success(), "{output:?}");
+    let manifest = std::fs::read(directory.path().join("manifest.json")).unwrap();
+    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    assert!(manifest["format_version"].as_u64() > Some(2), "{manifest}");
+}
+
+/// Only a new `MIN_PROTOCOL_VERSION` makes the coordinators record an upgrade.
+#[test]
+fn a_release_that_changes_results_shares_no_protocol_version_with_its_predecessor() {
+    let releases: Vec<_> = include_str!("../../../../CHANGELOG.md").split("\n## ").skip(1).collect();
+    let (_, text) = releases[1].split_once("The protocol between nodes is version ").expect("each release states it");
+    let previous_version: u32 = text.split([',', '.', ' ']).next().unwrap().parse().unwrap();
+    assert!(!releases[0].contains("\n### Results") || tidemark_runtime::MIN_PROTOCOL_VERSION > previous_version);
 }
