@@ -9,6 +9,7 @@
 **Fix.** A failed attempt releases its reservation. The next one follows after at least as long as that was held, and at least 250 ms. The attempts in
 between reserve nothing. Admitting the waiting writes in `replace_reservation` would not have helped those that span logs, which wait in their frontends.
 
-**Cost.** A statement whose reserved attempt fails, as behind an older reservation, commits later.
+**Cost.** A statement whose reserved attempt fails, as behind an older reservation, commits later. In one run of 10 s, 12 sessions that
+update the same 300 rows committed 415 statements instead of 495.
 
 **Test.** `a_statement_that_keeps_failing_lets_the_feed_commit`.
