@@ -1,11 +1,36 @@
-//! The metadata as the input of the retention function.
+//! The metadata as a graph of collections and their replicas, which is the input of the retention function.
 
 use std::time::Duration;
 
 use tidemark_repr::{CollectionId, NodeId, PartitionId};
-use tidemark_timeline::CollectionGraph;
+use tidemark_timeline::{CollectionGraph, FrontierSummary};
 
-use crate::metadata::Metadata;
+use crate::metadata::{Metadata, NodeStatus};
+
+/// An input that is less than this behind the snapshot of a view, as after its own rebuild, is about to reach it.
+const MIN_INPUT_LAG_MS: u64 = 5000;
+
+impl Metadata {
+    /// Returns whether the replica of `partition` on `node` cannot hydrate, because a transitive input is down or far behind.
+    pub fn is_hydration_blocked(&self, summary: &FrontierSummary, partition: PartitionId, node: NodeId) -> bool {
+        let Some(replica) = summary.exceptions.get(&(partition, node)).filter(|replica| !replica.is_hydrated) else {
+            return false;
+        };
+        let is_unavailable = |input: PartitionId, node: NodeId| {
+            // A worker that has not reported yet has the upper 0.
+            let upper =
+                summary.get_lagging_upper(input, node).filter(|upper| *upper > 0 && !summary.is_hydrating(input, node));
+            self.get_node(node).is_none_or(|node| node.status != NodeStatus::Up)
+                || upper.is_some_and(|upper| upper.saturating_add(MIN_INPUT_LAG_MS) < replica.upper)
+        };
+        let inputs = self.catalog.list_transitive_dependencies(partition.collection).into_iter();
+        let inputs = inputs.filter(|item| item.id != partition.collection);
+        inputs.flat_map(|item| self.list_partitions(item.id)).any(|input| {
+            let nodes = self.get_replicas(input);
+            !nodes.is_empty() && nodes.iter().all(|node| is_unavailable(input, *node))
+        })
+    }
+}
 
 impl CollectionGraph for Metadata {
     fn get_catalog_version(&self) -> u64 {
@@ -30,6 +55,17 @@ impl CollectionGraph for Metadata {
             let partitions = layout.list_partitions(view);
             (view, partitions.flat_map(|(partition, nodes)| nodes.iter().map(move |node| (partition, *node))))
         })
+    }
+
+    fn list_live_replicas(
+        &self,
+        view: CollectionId,
+    ) -> impl Iterator<Item = (PartitionId, impl Iterator<Item = NodeId>)> {
+        let generations = self.layouts.get(&view).into_iter().flat_map(|layout| layout.list_generations());
+        let readable = generations.filter(|generation| generation.valid_from.is_some());
+        let is_up = |node: &NodeId| self.nodes.get(node).is_some_and(|node| node.status == NodeStatus::Up);
+        let partitions = readable.flat_map(move |generation| generation.list_partitions(view));
+        partitions.map(move |(partition, nodes)| (partition, nodes.iter().copied().filter(is_up)))
     }
 
     fn list_table_replicas(&self) -> impl Iterator<Item = (PartitionId, &[NodeId])> {

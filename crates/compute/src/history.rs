@@ -40,6 +40,10 @@ const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Durati
 /// After this long with such failures their times are given up, because the archive cannot advance meanwhile.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(600);
 
+/// While the view exceeds a limit, each change of an input gets a snapshot until those have taken this long in total.
+/// The plan then searches for the end of the failure, because the archive cannot advance meanwhile.
+const MAX_PROBE_DURATION: Duration = Duration::from_secs(60);
+
 /// Extends `partition`, whose snapshot is at `as_of`, back to the view's since as far as the inputs
 /// allow. It does not keep the partition registered.
 pub(crate) async fn restore_history(view: Arc<View>, partition: Weak<HostedPartition>, as_of: Timestamp) {
@@ -86,6 +90,8 @@ struct Restoration<'a> {
     as_of: Timestamp,
     plan: ReplayPlan,
     retries: Retries,
+    /// The duration of the attempts that ended with [`Interruption::IntervalFailed`].
+    probe_duration: Duration,
 }
 
 /// What has failed since an attempt last stored changes.
@@ -107,7 +113,14 @@ impl Retries {
 
 impl<'a> Restoration<'a> {
     fn new(view: &'a View, partition: &'a Weak<HostedPartition>, as_of: Timestamp) -> Self {
-        Self { view, partition, as_of, plan: ReplayPlan::new(as_of), retries: Retries::NONE }
+        Self {
+            view,
+            partition,
+            as_of,
+            plan: ReplayPlan::new(as_of),
+            retries: Retries::NONE,
+            probe_duration: Duration::ZERO,
+        }
     }
 
     /// Returns once every required change is restored or lost. Cancel safe.
@@ -119,6 +132,7 @@ impl<'a> Restoration<'a> {
             let has_expired =
                 |compaction: &Arc<Compaction>| compaction.get_partition_since(view.get_partition_id()) >= attempt.last;
             let replay = Replay::new(view, self.partition, self.as_of, &mut self.plan, attempt);
+            let started_at = Instant::now();
             let (cursor, result) = tokio::select! {
                 biased;
                 outcome = replay.run_attempt(self.retries.stall_timeout.get_delay()) => outcome,
@@ -126,6 +140,9 @@ impl<'a> Restoration<'a> {
             };
             if cursor > attempt.since && !matches!(result, Err(Interruption::WriteFailed(_))) {
                 self.retries = Retries::NONE;
+            }
+            if matches!(result, Err(Interruption::IntervalFailed { .. })) {
+                self.probe_duration += started_at.elapsed();
             }
             if let Err(interruption) = result {
                 preferred_since = self.handle_interruption(attempt, cursor, interruption).await;
@@ -164,7 +181,11 @@ impl<'a> Restoration<'a> {
             }
             Interruption::Input(error) => self.handle_failure(attempt, &error.to_string()).await,
             Interruption::WriteFailed(error) => self.handle_failure(attempt, &error.to_string()).await,
-            Interruption::SnapshotFailed(error) => {
+            Interruption::IntervalFailed { error, next_change } if self.probe_duration < MAX_PROBE_DURATION => {
+                tracing::warn!(view = %name, timestamp = cursor, next_change, %error, "cannot restore times of the view");
+                self.plan.record_loss(attempt.since, next_change);
+            }
+            Interruption::SnapshotFailed(error) | Interruption::IntervalFailed { error, .. } => {
                 tracing::warn!(view = %name, timestamp = cursor, %error, "cannot restore a time of the view");
                 self.plan.record_failed_snapshot(attempt);
             }

@@ -10,6 +10,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod backlog;
 mod copies;
 mod error_set;
 mod frontiers;
@@ -21,6 +22,7 @@ mod pipeline;
 mod replay;
 mod replay_plan;
 mod stage;
+mod transaction_snapshots;
 mod view;
 mod worker;
 

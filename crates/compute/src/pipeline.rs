@@ -31,6 +31,9 @@ pub(crate) enum PipelineError {
     /// The dataflow has exceeded a limit.
     #[error(transparent)]
     Evaluation(#[from] SqlError),
+    /// See [`crate::backlog`].
+    #[error("the view lags beyond its hold, and a rebuild is estimated to be faster than its backlog")]
+    Backlog,
 }
 
 enum Input {
@@ -220,6 +223,19 @@ impl Pipeline {
         }
     }
 
+    /// Frees the dataflow, and returns the stream if it continues after the last received advance.
+    pub fn into_stream(self) -> Option<UpdateStream> {
+        match (self.input, self.remainder) {
+            (Input::Open(stream), None) => Some(stream),
+            _ => None,
+        }
+    }
+
+    /// Returns the size of the operators' state.
+    pub fn get_state_bytes(&self) -> usize {
+        self.dataflow.get_state_bytes()
+    }
+
     /// Gives `meter` the size of the state and the current error.
     pub fn record_state(&self, meter: &mut LoadMeter) {
         meter.record_state(self.dataflow.get_state_bytes(), self.errors.get_first_error());
@@ -227,9 +243,19 @@ impl Pipeline {
 
     /// Steps through `advance`, which has no snapshot, and calls `emit` with each output, which
     /// completes its timestamp.
-    pub fn apply_advance(&mut self, advance: StreamAdvance, mut emit: impl FnMut(UpdateBatch)) -> SqlResult<()> {
-        let updates = advance.updates.iter().map(|update| (self.source_indexes[update.source], &update.batch));
-        self.dataflow.advance_to(advance.upper, updates, |mut output| {
+    pub fn apply_advance(&mut self, advance: StreamAdvance, emit: impl FnMut(UpdateBatch)) -> SqlResult<()> {
+        self.apply_updates(&advance.updates, advance.upper, emit)
+    }
+
+    /// Like [`Pipeline::apply_advance`], for all remaining `updates` below `upper`.
+    pub fn apply_updates(
+        &mut self,
+        updates: &[SourceUpdate],
+        upper: Timestamp,
+        mut emit: impl FnMut(UpdateBatch),
+    ) -> SqlResult<()> {
+        let updates = updates.iter().map(|update| (self.source_indexes[update.source], &update.batch));
+        self.dataflow.advance_to(upper, updates, |mut output| {
             self.errors.normalize_errors(&mut output);
             emit(output);
         })

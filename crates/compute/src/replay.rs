@@ -25,6 +25,7 @@ const MIN_ATTEMPT_DURATION: Duration = Duration::from_secs(1);
 const MIN_PREEMPTION_DISTANCE_MS: u64 = 1000;
 
 /// Why an attempt has ended before its last time.
+#[derive(Debug)]
 pub(crate) enum Interruption {
     /// The changes after this later time are more urgent.
     Preempted(Timestamp),
@@ -33,9 +34,28 @@ pub(crate) enum Interruption {
     Input(StreamError),
     /// The view exceeds a limit at the first time of the attempt.
     SnapshotFailed(SqlError),
+    /// Like `SnapshotFailed`, and the inputs stay the same before `next_change`.
+    IntervalFailed {
+        error: SqlError,
+        next_change: Timestamp,
+    },
     /// The view exceeds a limit at the time after the cursor.
     StepFailed(SqlError),
     WriteFailed(std::io::Error),
+}
+
+/// Steps `pipeline` through its snapshot at `timestamp`, which is in `advance`, and writes the result to a file.
+pub(crate) async fn store_snapshot(
+    view: &View,
+    pipeline: &mut Pipeline,
+    advance: &mut StreamAdvance,
+    timestamp: Timestamp,
+) -> Result<(), Interruption> {
+    let store = Arc::new(Partition::new(view.list_key_columns(), timestamp));
+    pipeline.load_snapshot(advance, Some(&store)).await.map_err(Interruption::SnapshotFailed)?;
+    store.advance_upper(timestamp + 1);
+    let spill = view.worker.host.spill_snapshot(view.get_partition_id(), &store, timestamp);
+    spill.await.map_err(Interruption::WriteFailed)
 }
 
 /// The state of one attempt.
@@ -99,7 +119,15 @@ impl<'a> Replay<'a> {
             since = self.wait_for_later_reader() => return Err(Interruption::Preempted(since)),
         };
         let started_at = Instant::now();
-        self.load_snapshot(&mut pipeline, &mut advance).await?;
+        match self.load_snapshot(&mut pipeline, &mut advance).await {
+            Err(Interruption::SnapshotFailed(error)) => {
+                return Err(match self.find_next_change(pipeline, advance, stall_timeout).await {
+                    Some(next_change) => Interruption::IntervalFailed { error, next_change },
+                    None => Interruption::SnapshotFailed(error),
+                });
+            }
+            result => result?,
+        }
         let min_duration = MIN_ATTEMPT_DURATION.max(started_at.elapsed());
         let preemptible_at = Instant::now() + min_duration;
         loop {
@@ -113,13 +141,29 @@ impl<'a> Replay<'a> {
     }
 
     async fn load_snapshot(&self, pipeline: &mut Pipeline, advance: &mut StreamAdvance) -> Result<(), Interruption> {
-        let Attempt { since, needs_snapshot, .. } = self.attempt;
-        let store = needs_snapshot.then(|| Arc::new(Partition::new(self.view.list_key_columns(), since)));
-        pipeline.load_snapshot(advance, store.as_ref()).await.map_err(Interruption::SnapshotFailed)?;
-        let Some(store) = store else { return Ok(()) };
-        store.advance_upper(since + 1);
-        let spill = self.view.worker.host.spill_snapshot(self.view.get_partition_id(), &store, since);
-        spill.await.map_err(Interruption::WriteFailed)
+        match self.attempt.needs_snapshot {
+            true => store_snapshot(self.view, pipeline, advance, self.attempt.since).await,
+            false => pipeline.load_snapshot(advance, None).await.map_err(Interruption::SnapshotFailed),
+        }
+    }
+
+    /// Returns a time after the snapshot, at most the last of the attempt, before which no input changes. `advance` is
+    /// what has followed the snapshot. A temporal view can change at any time, and has none.
+    async fn find_next_change(
+        &self,
+        pipeline: Pipeline,
+        mut advance: StreamAdvance,
+        stall_timeout: Duration,
+    ) -> Option<Timestamp> {
+        if self.view.item.as_materialized_view()?.is_temporal {
+            return None;
+        }
+        let mut stream = pipeline.into_stream()?;
+        while advance.updates.is_empty() && advance.upper < self.attempt.last {
+            let Ok(Ok(next)) = tokio::time::timeout(stall_timeout, stream.recv()).await else { break };
+            advance = next;
+        }
+        Some(advance.updates.first().map_or(advance.upper, |update| update.batch.timestamp).min(self.attempt.last))
     }
 
     /// Steps through one timestamp at a time, because the output of a whole advance has no bound.

@@ -25,10 +25,12 @@ use tidemark_runtime::pool::{self, Priority, TaskControl};
 use tidemark_timeline::{Backoff, HoldKind, WorkerFrontiers, get_cut_upper};
 use tokio::time::Instant;
 
+use crate::backlog::BacklogTimer;
 use crate::history::restore_history;
 use crate::hydration::append_batch;
 use crate::load::LoadMeter;
 use crate::pipeline::{Pipeline, PipelineError};
+use crate::transaction_snapshots::serve_snapshot_requests;
 use crate::worker::Worker;
 
 /// The delays before a view that exceeded a limit is rebuilt.
@@ -42,6 +44,9 @@ const INPUT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A build starts this much after the since of its inputs, which keeps moving until the hold of the build arrives.
 const INPUT_SINCE_MARGIN_MS: u64 = 1000;
+
+/// The workers of a new view learn of it within this time, and then all start at its creation.
+const NEW_VIEW_WINDOW_MS: u64 = 5000;
 
 /// A view that works through a backlog reports its upper after this much work.
 const PROGRESS_REPORT_WORK: Work = 5 * QUOTA;
@@ -62,6 +67,8 @@ pub(crate) struct View {
     as_of: AtomicU64,
     /// The since of that build at the last sample. It precedes `as_of` once history is restored.
     sampled_since: AtomicU64,
+    /// The `as_of` of the last build whose restoration has ended. What that lacks, its inputs lack too.
+    restored_as_of: AtomicU64,
     meter: Mutex<LoadMeter>,
 }
 
@@ -79,6 +86,7 @@ impl View {
             is_cancelled: Arc::default(),
             as_of: AtomicU64::new(0),
             sampled_since: AtomicU64::new(0),
+            restored_as_of: AtomicU64::new(0),
             meter: Mutex::default(),
             task_control: TaskControl::new_batched(Priority::Background),
         }
@@ -105,12 +113,37 @@ impl View {
         start.max(created_at).max(self.get_required_since()).max(min_as_of)
     }
 
+    /// Like [`View::select_as_of`], for the first build on this worker. A later build follows a failure, which an
+    /// earlier start would repeat. `is_new` says that no worker has had the partition before.
+    pub fn select_first_as_of(&self, is_new: bool) -> Timestamp {
+        let (usual, created_at) = (self.select_as_of(0), self.get_created_at());
+        let earliest = created_at.max(self.get_required_since());
+        // Otherwise a stage that starts before one that it reads would be rebuilt.
+        if is_new && self.worker.control.get_published().timestamp < created_at + NEW_VIEW_WINDOW_MS {
+            return if earliest == created_at { created_at } else { usual };
+        }
+        // Current reads wait for the longer catch-up, so it is bounded as the wait for a transaction is.
+        let max_distance_ms = self.worker.config.hold_wait_timeout.as_millis() as u64;
+        let start = self.find_default_start().unwrap_or(usual).max(earliest).max(usual.saturating_sub(max_distance_ms));
+        self.worker.control.get_compaction().find_first_snapshot(start..usual).unwrap_or(usual)
+    }
+
+    /// Returns the first time of the partition. The previous generation serves the earlier ones.
+    fn get_created_at(&self) -> Timestamp {
+        self.generation.as_ref().map_or(0, |generation| generation.created_at).max(self.item.created_at)
+    }
+
+    /// Returns the earliest start that the default history of the inputs allows.
+    fn find_default_start(&self) -> Option<Timestamp> {
+        let compaction = self.worker.control.get_compaction();
+        let default_hold = compaction.list_holds(self.partition).find(|hold| hold.kind == HoldKind::Default)?;
+        Some(default_hold.timestamp + INPUT_SINCE_MARGIN_MS)
+    }
+
     /// Returns the start of the default history if a transaction has a time between it and `recent`. A build from there
     /// need not wait for that transaction, and its longer catch-up delays no read while another replica serves.
     fn find_start_before_transactions(&self, recent: Timestamp) -> Option<Timestamp> {
-        let compaction = self.worker.control.get_compaction();
-        let default_hold = compaction.list_holds(self.partition).find(|hold| hold.kind == HoldKind::Default)?;
-        let start = default_hold.timestamp + INPUT_SINCE_MARGIN_MS;
+        let (compaction, start) = (self.worker.control.get_compaction(), self.find_default_start()?);
         (self.has_other_replica() && compaction.has_snapshot_within(start..recent)).then_some(start)
     }
 
@@ -130,6 +163,7 @@ impl View {
         self.update_frontiers(|frontiers, id| {
             self.as_of.store(as_of, Ordering::Relaxed);
             self.sampled_since.store(as_of, Ordering::Relaxed);
+            self.restored_as_of.store(0, Ordering::Relaxed);
             frontiers.insert_partition(id, as_of + 1);
             frontiers.set_incomplete(id, self.is_incomplete());
         });
@@ -140,13 +174,11 @@ impl View {
     fn is_incomplete(&self) -> bool {
         let (control, as_of) = (&self.worker.control, self.as_of.load(Ordering::Relaxed));
         let age = Duration::from_millis(control.get_published().timestamp.saturating_sub(as_of));
-        // The previous generation serves the earlier times.
-        let created_at =
-            self.generation.as_ref().map_or(0, |generation| generation.created_at).max(self.item.created_at);
+        let created_at = self.get_created_at();
+        let lacks_changes = self.restored_as_of.load(Ordering::Relaxed) != as_of
+            && self.get_required_since().max(created_at) < self.sampled_since.load(Ordering::Relaxed).min(as_of);
         // Restored changes expire with their own holds, so they keep no snapshot.
-        let lacks_held_time = self.get_required_since().max(created_at)
-            < self.sampled_since.load(Ordering::Relaxed).min(as_of)
-            || control.get_compaction().has_snapshot_within(created_at..as_of);
+        let lacks_held_time = lacks_changes || control.get_compaction().has_snapshot_within(created_at..as_of);
         lacks_held_time && age < self.worker.config.hold_wait_timeout && self.has_other_replica()
     }
 
@@ -209,6 +241,12 @@ impl View {
                     min_as_of = since.max(min_as_of);
                     (COMPACTED_RETRY_DELAY, None)
                 }
+                PipelineError::Backlog => {
+                    tracing::info!(view = %name, %error, "rebuilding the view from a newer snapshot");
+                    // Neither the lookback nor a transaction may lead back into the backlog.
+                    min_as_of = self.worker.control.get_published().timestamp;
+                    (Duration::ZERO, None)
+                }
                 PipelineError::Input(StreamError::Failed(cause)) => {
                     (REBUILD_BACKOFF.get_delay(), Some(Arc::new(cause)))
                 }
@@ -258,13 +296,20 @@ impl View {
         };
         let transfer_ms = started_at.elapsed().as_millis();
         pipeline.load_snapshot(&mut advance, Some(partition.get_store())).await?;
-        self.apply_advance(&mut pipeline, advance, &partition)?;
+        let mut backlog_timer = BacklogTimer::new(started_at.elapsed());
+        self.apply_advance(&mut pipeline, advance, &partition, &mut backlog_timer)?;
         drop(hydration_guard);
         let total_ms = started_at.elapsed().as_millis();
         tracing::info!(view = %self.item.name, partition = self.partition.index, as_of, transfer_ms, total_ms, "hydrated the view");
 
-        let restoration = restore_history(self.clone(), Arc::downgrade(&partition), as_of);
+        let (view, restored_partition) = (self.clone(), Arc::downgrade(&partition));
+        let restoration = async move {
+            restore_history(view.clone(), restored_partition, as_of).await;
+            view.restored_as_of.store(as_of, Ordering::Relaxed);
+        };
         let _restoration_task = pool::spawn_task(TaskControl::new_batched(Priority::Background), restoration);
+        let requests = serve_snapshot_requests(self.clone(), partition.get_snapshot_requests());
+        let _snapshot_task = pool::spawn_task(TaskControl::new_batched(Priority::Background), requests);
         let _completion_task =
             pool::spawn_task(TaskControl::new_batched(Priority::Background), self.clone().report_completion());
         let mut is_promoted = false;
@@ -283,7 +328,7 @@ impl View {
                 partition.get_store().list_write_working_set(working_set);
                 self.list_working_set(&partition, working_set);
             });
-            self.apply_advance(&mut pipeline, advance, &partition)?;
+            self.apply_advance(&mut pipeline, advance, &partition, &mut backlog_timer)?;
         }
     }
 
@@ -307,12 +352,13 @@ impl View {
         pipeline: &mut Pipeline,
         advance: StreamAdvance,
         partition: &HostedPartition,
-    ) -> Result<(), SqlError> {
+        backlog_timer: &mut BacklogTimer,
+    ) -> Result<(), PipelineError> {
         let (upper, has_input) = (advance.upper, !advance.updates.is_empty());
         let started_at = Instant::now();
         pipeline.record_inputs(&advance, &mut self.meter.lock());
         let mut reported_work = self.task_control.get_used_work();
-        pipeline.apply_advance(advance, |batch| {
+        let mut emit = |batch: UpdateBatch| {
             let timestamp = batch.timestamp;
             append_batch(partition.get_store(), batch);
             let used_work = self.task_control.get_used_work();
@@ -320,7 +366,30 @@ impl View {
                 self.advance_upper(partition, timestamp + 1);
                 reported_work = used_work;
             }
-        })?;
+        };
+        let (mut remaining, mut step_started_at) = (&advance.updates[..], started_at);
+        loop {
+            let updates = remaining
+                .chunk_by(|left, right| left.batch.timestamp == right.batch.timestamp)
+                .next()
+                .unwrap_or_default();
+            remaining = &remaining[updates.len()..];
+            let step_upper = remaining.first().map_or(upper, |next| next.batch.timestamp);
+            pipeline.apply_updates(updates, step_upper, &mut emit)?;
+            let now = Instant::now();
+            if backlog_timer.record_step(now - std::mem::replace(&mut step_started_at, now)) {
+                // No hold names a copy, and its readers do not wait for it.
+                let is_held = self.partition.is_copy() || self.get_required_since() < step_upper;
+                let state_bytes = pipeline.get_state_bytes() + partition.get_store().get_stats().live_bytes;
+                if backlog_timer.is_rebuild_due(is_held, state_bytes) {
+                    return Err(PipelineError::Backlog);
+                }
+            }
+            if remaining.is_empty() {
+                break;
+            }
+        }
+        drop(advance);
         self.assert_upper_advances(partition, upper);
         let is_paced = self.worker.control.get_published().timestamp + 1 < upper;
         // The views that one cut wakes share their system calls.
@@ -345,12 +414,17 @@ impl View {
     }
 
     /// Makes `error`, which every replica gets from the same definition, the view's contents.
-    async fn serve_error(&self, partition: &HostedPartition, as_of: Timestamp, error: SqlError) -> Infallible {
+    async fn serve_error(
+        self: &Arc<Self>,
+        partition: &HostedPartition,
+        as_of: Timestamp,
+        error: SqlError,
+    ) -> Infallible {
         tracing::error!(view = %self.item.name, %error, "the view cannot be planned");
         partition.append(UpdateBatch { timestamp: as_of, errors: vec![(error, 1)], ..UpdateBatch::default() });
         partition.set_restoring_history(false);
         self.advance_upper(partition, Timestamp::MAX);
-        std::future::pending().await
+        serve_snapshot_requests(self.clone(), partition.get_snapshot_requests()).await
     }
 
     /// Returns when all replicas of an input view start after `as_of`. Such a replica was rebuilt

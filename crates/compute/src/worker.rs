@@ -51,6 +51,8 @@ struct RunningView {
 /// The views that are placed on this worker.
 struct Placements {
     worker: Arc<Worker>,
+    /// The metadata that was applied last.
+    previous_metadata: Option<Arc<Metadata>>,
     running_views: BTreeMap<PartitionId, RunningView>,
     /// A view's task holds its lock. A cancelled task may still be in a step when the view is
     /// placed here again, and must end before its successor registers the partition.
@@ -94,8 +96,9 @@ impl Placements {
             return;
         };
         let view = Arc::new(View::new(self.worker.clone(), id, item, metadata));
+        let is_new = self.previous_metadata.as_ref().is_some_and(|previous| previous.get_replicas(id).is_empty());
         // Views that are placed together start at one timestamp, so their snapshots can share scans.
-        let as_of = view.select_as_of(0);
+        let as_of = view.select_first_as_of(is_new && !id.is_copy());
         frontiers.insert_partition(view.get_partition_id(), as_of + 1);
         let lock = self.task_locks.get(&id).and_then(Weak::upgrade).unwrap_or_default();
         self.task_locks.insert(id, Arc::downgrade(&lock));
@@ -126,10 +129,14 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         config,
     });
     control.send_report(Report::CopyCapacity(worker.config.copy_bytes));
-    let mut placements =
-        Placements { worker: worker.clone(), running_views: BTreeMap::new(), task_locks: BTreeMap::new() };
     // Without a published timestamp, every view would start from its creation.
     control.wait_until_published(1).await;
+    let mut placements = Placements {
+        worker: worker.clone(),
+        previous_metadata: None,
+        running_views: BTreeMap::new(),
+        task_locks: BTreeMap::new(),
+    };
     let (mut metadata_watch, mut published_watch) = (control.watch_metadata(), control.watch_published());
     metadata_watch.mark_changed();
     let mut sample_timer = tokio::time::interval(SAMPLE_INTERVAL);
@@ -141,6 +148,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
                 changed.context("the metadata feed has ended")?;
                 let metadata = metadata_watch.borrow_and_update().clone();
                 worker.reporter.update_frontiers(|frontiers| placements.apply_metadata(&metadata, frontiers));
+                placements.previous_metadata = Some(metadata);
             }
             _ = sample_timer.tick() => placements.report_loads(),
             changed = published_watch.changed() => {

@@ -6,7 +6,7 @@ use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
 use tidemark_protocol::control::HoldDescription;
 use tidemark_repr::{CollectionId, NodeId, Timestamp};
 use tidemark_timeline::{
-    Compaction, FrontierSummary, Hold, PublishedTimestamp, RetentionConfig, RetentionInputs, RetentionPolicy,
+    Compaction, FrontierSummary, Hold, HoldKind, PublishedTimestamp, RetentionConfig, RetentionInputs, RetentionPolicy,
 };
 
 use crate::Config;
@@ -19,7 +19,13 @@ impl HistoryPolicy {
     pub(crate) fn new(config: &Config, state: &State, now_ms: u64) -> Self {
         let Config { hold_lease, default_history, resume_history, .. } = *config;
         let config = RetentionConfig { hold_lease, default_history, resume_history };
-        let frontends = state.metadata.list_nodes(Role::Frontend).filter(|node| node.status == NodeStatus::Up);
+        // A frontend is down before its lease has expired. That status is at least as old as the metadata.
+        let is_metadata_recent =
+            u128::from(state.last_cut.saturating_sub(state.metadata.timestamp)) < hold_lease.as_millis();
+        let frontends = state
+            .metadata
+            .list_nodes(Role::Frontend)
+            .filter(|node| is_metadata_recent || node.status == NodeStatus::Up);
         let mut policy = RetentionPolicy::new(config, frontends.map(|node| node.id), now_ms);
         policy.record_subscriptions(state.subscribed.iter().copied(), state.last_cut);
         policy.record_outages(&state.outage_sinces, state.last_cut);
@@ -72,6 +78,7 @@ impl HistoryPolicy {
         self.0
             .list_holds(&build_inputs(state, published, summary, monitor))
             .into_iter()
+            .filter(|(_, hold)| hold.kind != HoldKind::Transaction)
             .filter_map(describe_hold)
             .collect()
     }

@@ -465,6 +465,7 @@ impl WorkerHealth for ReportedHealth<'_> {
     fn is_stopped(&self, partition: PartitionId, node: NodeId) -> bool {
         let mut exceptions = self.frontiers.get_report(node).into_iter().flat_map(|report| &report.exceptions);
         exceptions.any(|exception| exception.partition == partition && exception.is_stopped)
+            || self.metadata.is_hydration_blocked(self.summary, partition, node)
     }
 
     fn has_lease_expired(&self, node: NodeId) -> bool {

@@ -21,7 +21,7 @@ pub(crate) trait WorkerHealth {
     fn find_lagging_upper(&self, partition: PartitionId, node: NodeId) -> Option<Timestamp>;
     /// Returns whether `node` has hydrated `partition`, is not behind its other replicas, and lacks no held time.
     fn has_caught_up(&self, partition: PartitionId, node: NodeId) -> bool;
-    /// Returns whether `partition` has failed on `node`, so that it answers no read.
+    /// Returns whether `partition` has failed on `node` or lacks an input for its hydration, so that it answers no read.
     fn is_stopped(&self, partition: PartitionId, node: NodeId) -> bool;
     /// Returns whether `node` has been silent for so long that the holds of a frontend expire.
     fn has_lease_expired(&self, node: NodeId) -> bool;

@@ -18,5 +18,5 @@ mod stream;
 
 pub use cache::{CacheConfig, PartitionCache};
 pub use history::{ArchiveCopier, HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile, upload_file};
-pub use host::{HostConfig, HostedPartition, PartitionHost};
+pub use host::{HostConfig, HostedPartition, PartitionHost, SnapshotRequests};
 pub use peek::{Reducer, evaluate_peek};

@@ -151,6 +151,11 @@ impl Partition {
         self.as_of
     }
 
+    /// Returns whether the indexes have `timestamp`, so that a snapshot hold can keep it.
+    pub fn is_index_readable(&self, timestamp: Timestamp) -> bool {
+        self.state.read().retention.is_index_readable(timestamp)
+    }
+
     /// Returns the first incomplete time.
     pub fn get_upper(&self) -> Timestamp {
         self.upper.load(Ordering::Acquire)

@@ -103,6 +103,7 @@ async fn run_worker(options: Options, control: ControlClient, advances: Advances
                     upper,
                     is_hydrated: true,
                     is_stopped: false,
+                    hydration_lag_ms: 0,
                 });
                 FrontierReport { exceptions: uppers.collect(), ..report }
             }

@@ -206,7 +206,9 @@ async fn a_recomputed_answer_equals_the_view_also_where_sql_allows_several() {
 
 #[tokio::test]
 async fn a_first_statement_outlives_a_rebuild_that_starts_after_its_timestamp() {
-    let (cluster, client) = start_cluster(&["--workers-per-cluster=1", "--set=compute.rebuild-lookback=0s"]).await;
+    let flags =
+        ["--workers-per-cluster=1", "--set=compute.rebuild-lookback=0s", "--set=coordinator.default-history=1s"];
+    let (cluster, client) = start_cluster(&flags).await;
     query_rows(&client, "CREATE TABLE totals (total bigint)").await;
     let node = pause_first_replica(&cluster, &client, "dock_load").await;
     query_rows(&client, "DELETE FROM scans WHERE id = 100").await;

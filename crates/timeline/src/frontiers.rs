@@ -29,6 +29,8 @@ pub struct FrontierException {
     pub is_hydrated: bool,
     /// Whether it has failed, and no rebuild has succeeded since.
     pub is_stopped: bool,
+    /// The age of its snapshot, now or at the end of its hydration. It is 0 once the partition has caught up.
+    pub hydration_lag_ms: u64,
 }
 
 /// The frontiers of all partitions of one worker.
@@ -70,6 +72,11 @@ impl FrontierSummary {
             Some(exception) => Some(exception.upper),
             None => self.lagging_nodes.get(&node).copied(),
         }
+    }
+
+    /// Returns the [`FrontierException::hydration_lag_ms`] of the replica of `partition` on `node`.
+    pub(crate) fn get_hydration_lag_ms(&self, partition: PartitionId, node: NodeId) -> u64 {
+        self.exceptions.get(&(partition, node)).map_or(0, |exception| exception.hydration_lag_ms)
     }
 
     /// Returns whether the replica of `partition` on `node` is known to be loading its snapshot.
@@ -283,7 +290,13 @@ mod tests {
     #[test]
     fn a_lane_waits_for_the_other_replica_of_its_exception() {
         let mut merger = build_merger(&[&[0, 1]]);
-        let exceptions = vec![FrontierException { partition: VIEW, upper: 0, is_hydrated: false, is_stopped: false }];
+        let exceptions = vec![FrontierException {
+            partition: VIEW,
+            upper: 0,
+            is_hydrated: false,
+            is_stopped: false,
+            hydration_lag_ms: 0,
+        }];
         merger.record_report(
             NodeId(0),
             FrontierReport { metadata_version: 1, upper: 102, median_upper: 102, exceptions, incomplete: Vec::new() },

@@ -40,6 +40,9 @@ pub enum HoldKind {
     /// The last time at which the leader knew a subscriber. It acknowledges that the coordinators have stored the
     /// subscription hold, which is earlier.
     Subscriber,
+    /// Marks a `Snapshot` hold whose transaction has results, and so cannot move to a later time. It keeps nothing
+    /// itself. A view that starts later computes that time when it is read.
+    Transaction,
 }
 
 impl HoldKind {
@@ -58,6 +61,7 @@ impl HoldKind {
             Self::Historical => "historical",
             Self::Snapshot => "snapshot",
             Self::Subscriber => "subscriber",
+            Self::Transaction => "transaction",
         }
     }
 
@@ -105,7 +109,7 @@ impl Retention {
     /// The retention function: returns the least that satisfies `holds`, which all apply to one partition.
     pub fn from_holds(holds: impl IntoIterator<Item = Hold>) -> Self {
         let mut retention = Self { since: Timestamp::MAX, index_since: Timestamp::MAX, snapshots: Vec::new() };
-        for Hold { kind, timestamp, .. } in holds {
+        for Hold { kind, timestamp, .. } in holds.into_iter().filter(|hold| hold.kind != HoldKind::Transaction) {
             if kind == HoldKind::Snapshot {
                 retention.snapshots.push(timestamp);
                 continue;
@@ -142,7 +146,7 @@ impl Retention {
 /// The holds of a deployment. None exceeds the published timestamp.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Compaction {
-    /// Ascending. Apart from snapshots, there is one for each collection and kind.
+    /// Ascending. Apart from snapshots and transactions, there is one for each collection and kind.
     holds: Vec<Hold>,
     /// A worker above its history budget may revoke holds below this time.
     pub revocable_before: Timestamp,
@@ -160,7 +164,8 @@ impl Compaction {
     pub fn new(mut holds: Vec<Hold>, revocable_before: Timestamp) -> Self {
         holds.sort_unstable();
         holds.dedup_by_key(|hold| {
-            (hold.collection, hold.kind, (hold.kind == HoldKind::Snapshot).then_some(hold.timestamp))
+            let is_single_time = matches!(hold.kind, HoldKind::Snapshot | HoldKind::Transaction);
+            (hold.collection, hold.kind, is_single_time.then_some(hold.timestamp))
         });
         let first = holds.first().map(|hold| (hold.collection, hold.kind));
         assert_eq!(first, Some((None, HoldKind::Standing)), "a compaction lacks a standing hold");
@@ -207,8 +212,24 @@ impl Compaction {
 
     /// Returns whether a snapshot hold has a time within `times`.
     pub fn has_snapshot_within(&self, times: Range<Timestamp>) -> bool {
+        self.find_first_snapshot(times).is_some()
+    }
+
+    /// Lists the times that transactions depend on.
+    pub fn list_transaction_times(&self) -> impl Iterator<Item = Timestamp> {
+        self.list_named_holds(None).filter(|hold| hold.kind == HoldKind::Transaction).map(|hold| hold.timestamp)
+    }
+
+    /// Returns whether a transaction depends on `timestamp`. See [`HoldKind::Transaction`].
+    pub fn has_transaction_at(&self, timestamp: Timestamp) -> bool {
+        self.holds.binary_search(&Hold::new_global(HoldKind::Transaction, timestamp)).is_ok()
+    }
+
+    /// Returns the earliest time of a snapshot hold within `times`.
+    pub fn find_first_snapshot(&self, times: Range<Timestamp>) -> Option<Timestamp> {
         let first_index = self.holds.partition_point(|hold| *hold < Hold::new_global(HoldKind::Snapshot, times.start));
-        self.holds.get(first_index).is_some_and(|hold| *hold < Hold::new_global(HoldKind::Snapshot, times.end))
+        let hold = self.holds.get(first_index)?;
+        (*hold < Hold::new_global(HoldKind::Snapshot, times.end)).then_some(hold.timestamp)
     }
 
     /// Returns the time from which `collection` should be readable.

@@ -26,17 +26,30 @@ const GENERATION_COUNT: usize = 5;
 
 /// Keeps one timestamp readable in every index until the last clone is dropped.
 #[derive(Clone, Debug)]
-pub struct SnapshotHold(Arc<Timestamp>);
+pub struct SnapshotHold {
+    timestamp: Arc<Timestamp>,
+    /// The weak references count the clones that are a [`HoldKind::Transaction`].
+    transaction: Option<Weak<Timestamp>>,
+}
 
 impl SnapshotHold {
+    fn new(timestamp: Timestamp) -> Self {
+        Self { timestamp: timestamp.into(), transaction: None }
+    }
+
     /// Returns the held time.
     pub fn get_timestamp(&self) -> Timestamp {
-        *self.0
+        *self.timestamp
+    }
+
+    /// Records that the owner of this clone can no longer move to a later time.
+    pub fn mark_transaction(&mut self) {
+        self.transaction.get_or_insert_with(|| Arc::downgrade(&self.timestamp));
     }
 
     /// Ends this clone's part in the hold, as dropping it would.
     pub fn release(&mut self) {
-        self.0 = Arc::new(*self.0);
+        *self = Self::new(*self.timestamp);
     }
 }
 
@@ -57,6 +70,12 @@ impl SubscriptionHold {
     }
 }
 
+/// Gives all inputs of one subscription the history that any of them has during an outage, until it is dropped.
+#[derive(Debug)]
+pub struct JoinedInputsHold {
+    _collections: Arc<[CollectionId]>,
+}
+
 /// Keeps the changes that one `AS OF` query must undo, until it is dropped.
 #[derive(Debug)]
 pub struct HistoricalHold {
@@ -69,6 +88,7 @@ pub struct LocalHolds {
     /// Bounded by the number of sessions. Only a worker knows what a snapshot costs, so only a worker revokes one.
     snapshots: BTreeMap<Timestamp, SnapshotHold>,
     subscriptions: BTreeMap<CollectionId, SubscriptionHold>,
+    joined_inputs: Vec<Weak<[CollectionId]>>,
     historical_reads: BTreeMap<(CollectionId, Timestamp), Vec<Weak<()>>>,
     /// The read holds by the generation in which they were last renewed, newest first.
     reads: VecDeque<BTreeMap<CollectionId, Timestamp>>,
@@ -80,7 +100,7 @@ pub struct LocalHolds {
 impl LocalHolds {
     /// Holds `timestamp`. A time that is already compacted is not revived.
     pub fn hold_snapshot(&mut self, timestamp: Timestamp) -> SnapshotHold {
-        self.snapshots.entry(timestamp).or_insert_with(|| SnapshotHold(timestamp.into())).clone()
+        self.snapshots.entry(timestamp).or_insert_with(|| SnapshotHold::new(timestamp)).clone()
     }
 
     /// Holds the changes of `collections` after `timestamp`. A time that is already compacted is not revived.
@@ -102,6 +122,26 @@ impl LocalHolds {
         entry.or_insert_with(|| SubscriptionHold(collection.into())).clone()
     }
 
+    /// Marks `collections` as the inputs of one subscription, whose position stops if one of them does.
+    pub fn hold_joined_inputs(&mut self, collections: Arc<[CollectionId]>) -> JoinedInputsHold {
+        self.joined_inputs.push(Arc::downgrade(&collections));
+        JoinedInputsHold { _collections: collections }
+    }
+
+    /// Returns the holds that the [`JoinedInputsHold`]s add to the subscription holds of `compaction`.
+    pub fn build_joined_report(&mut self, compaction: &Compaction) -> Vec<Hold> {
+        self.joined_inputs.retain(|collections| collections.strong_count() > 0);
+        let (mut sinces, find_since) =
+            (BTreeMap::new(), |id: &CollectionId| compaction.find_hold(HoldKind::Subscription, *id));
+        for collections in self.joined_inputs.iter().filter_map(Weak::upgrade) {
+            let Some(since) = collections.iter().filter_map(find_since).min() else { continue };
+            for id in collections.iter().filter(|id| find_since(id) > Some(since)) {
+                lower_since(&mut sinces, *id, since);
+            }
+        }
+        sinces.into_iter().map(|(id, since)| Hold::new(HoldKind::Input, id, since)).collect()
+    }
+
     /// Holds `collections` from `since` onwards, for the next 40 to 50 reports.
     pub fn renew_ranges(&mut self, collections: impl IntoIterator<Item = CollectionId>, since: Timestamp) {
         if self.reads.is_empty() {
@@ -118,9 +158,13 @@ impl LocalHolds {
         let previous = std::mem::replace(&mut self.previous_published, published);
         let since = previous.saturating_sub(STANDING_HOLD_MS);
         let mut holds = vec![Hold::new_global(HoldKind::Standing, since)];
-        self.snapshots.retain(|_, hold| Arc::strong_count(&hold.0) > 1);
-        let snapshots = self.snapshots.range(..since).rev();
-        holds.extend(snapshots.map(|(timestamp, _)| Hold::new_global(HoldKind::Snapshot, *timestamp)));
+        self.snapshots.retain(|_, hold| Arc::strong_count(&hold.timestamp) > 1);
+        for (&timestamp, hold) in self.snapshots.range(..since).rev() {
+            holds.push(Hold::new_global(HoldKind::Snapshot, timestamp));
+            if Arc::weak_count(&hold.timestamp) > 0 {
+                holds.push(Hold::new_global(HoldKind::Transaction, timestamp));
+            }
+        }
         // The leader sets the time. A subscription shorter than the report interval is still reported once.
         holds.extend(self.subscriptions.keys().map(|collection| Hold::new(HoldKind::Subscription, *collection, 0)));
         self.subscriptions.retain(|_, hold| Arc::strong_count(&hold.0) > 1);

@@ -105,7 +105,7 @@ pub use frontiers::{FrontierException, FrontierMerger, FrontierReport, FrontierS
 pub use health::Pace;
 pub use holds::{Compaction, Hold, HoldKind, Retention};
 pub use lane::Lane;
-pub use leases::{HistoricalHold, LeaseTable, LocalHolds, SnapshotHold, SubscriptionHold};
+pub use leases::{HistoricalHold, JoinedInputsHold, LeaseTable, LocalHolds, SnapshotHold, SubscriptionHold};
 pub use lineage::{Lineage, LostCuts};
 pub use oracle::{OracleValue, PublishedTimestamp, QuorumRound, QuorumStep, Register};
 pub use pacing::{CutSchedule, Pacer};

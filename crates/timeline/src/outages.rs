@@ -1,7 +1,9 @@
-//! The tables whose upper has stopped because all replicas of a log are down, while the deployment runs.
+//! The collections whose upper has stopped while the deployment runs: tables with a log whose replicas are all down, and
+//! views with a partition whose replicas are all down or hydrating.
 //!
 //! The position of a subscriber stops with that upper, and a hold that moved on with the clock would pass it. So the
-//! hold of everything that depends on such a table stays where it was, until the resume history after the outage.
+//! hold of everything that depends on such a collection stays where it was, until the resume history after the outage.
+//! A view that is only slow has no outage, or it would never be rebuilt.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,6 +14,25 @@ use crate::{CollectionGraph, RetentionInputs};
 
 /// A shorter stop, as in a restart or while a new leader collects the uppers, costs subscribers little history.
 const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(5);
+
+/// The outage of a view also counts once it has taken this fraction of a short resume history.
+const RESUME_HISTORY_DIVISOR: u32 = 4;
+
+/// A view replays the changes of its outage, which takes less time than the outage unless it is overloaded. So the
+/// outage is extended by its own duration, up to this.
+const MAX_REPLAY_DURATION_MS: u64 = 3_600_000;
+
+/// A view that lacks a hydrated replica of some partition, or did within [`MIN_OUTAGE_DURATION`]. That tolerance covers
+/// the time between a placement or an election and the worker's first report.
+#[derive(Clone, Copy, Debug)]
+struct UnavailableView {
+    /// The leader's clock at the first observation.
+    first_observed_ms: Option<u64>,
+    /// The published time at the last observation.
+    last_observed_at: Timestamp,
+    /// The start of the resume history at the first observation.
+    resume_since: Timestamp,
+}
 
 /// An upper that has not advanced since the published time `observed_at`.
 #[derive(Clone, Copy, Debug)]
@@ -25,17 +46,63 @@ struct StoppedUpper {
 #[derive(Debug, Default)]
 pub(crate) struct Outages {
     stopped_uppers: BTreeMap<CollectionId, StoppedUpper>,
-    /// The last time of each outage, by its table and the start of the resume history before it. Each expires by itself, so
+    unavailable_views: BTreeMap<CollectionId, UnavailableView>,
+    /// The last cut at which each collection shared a subscription with one whose hold had stopped at that since. These
+    /// move no subscription hold, or two such collections would keep each other's for good.
+    joined_inputs: BTreeMap<(CollectionId, Timestamp), Timestamp>,
+    /// The last time of each outage, by its collection and the start of the resume history before it. Each expires by itself, so
     /// that recurring outages do not keep the since of the first.
     outages: BTreeMap<(CollectionId, Timestamp), Timestamp>,
 }
 
 impl Outages {
-    pub fn record_outage(&mut self, table: CollectionId, since: Timestamp, timestamp: Timestamp) {
-        self.outages.insert((table, since), timestamp);
+    fn record_outage(&mut self, collection: CollectionId, since: Timestamp, timestamp: Timestamp) {
+        self.outages.insert((collection, since), timestamp);
     }
 
-    /// Returns the least since of each table that has an outage.
+    /// Continues an outage that an earlier leader has listed, as if it had lasted until `last_cut`.
+    pub fn inherit_outage(&mut self, collection: CollectionId, since: Timestamp, last_cut: Timestamp) {
+        self.record_outage(collection, since, last_cut);
+        let view = UnavailableView { first_observed_ms: None, last_observed_at: last_cut, resume_since: since };
+        self.unavailable_views.insert(collection, view);
+    }
+
+    /// Records the outages of the views that `subscribed` collections depend on.
+    pub fn record_view_outages(
+        &mut self,
+        inputs: &RetentionInputs<impl CollectionGraph>,
+        subscribed: impl Iterator<Item = CollectionId>,
+        resume_history: Duration,
+        now_ms: u64,
+    ) {
+        let (published, resume_since) = (inputs.published.get_timestamp(), inputs.compute_since(resume_history));
+        let min_duration = MIN_OUTAGE_DURATION.min(resume_history / RESUME_HISTORY_DIVISOR);
+        let candidates = if inputs.summary.is_empty() { Vec::new() } else { list_reachable(subscribed, inputs.graph) };
+        for id in candidates.into_iter().filter(|id| is_view_unavailable(inputs, *id)) {
+            let new_view = UnavailableView { first_observed_ms: None, last_observed_at: published, resume_since };
+            let view = self.unavailable_views.entry(id).or_insert(new_view);
+            view.last_observed_at = published;
+            let (since, duration_ms) =
+                (view.resume_since, now_ms.saturating_sub(*view.first_observed_ms.get_or_insert(now_ms)));
+            if Duration::from_millis(duration_ms) >= min_duration {
+                self.record_outage(id, since, published + duration_ms.min(MAX_REPLAY_DURATION_MS));
+            }
+        }
+        let expired_at = inputs.compute_since(MIN_OUTAGE_DURATION);
+        self.unavailable_views.retain(|_, view| view.last_observed_at > expired_at);
+    }
+
+    /// Records a hold of [`LocalHolds::build_joined_report`](crate::LocalHolds::build_joined_report).
+    pub fn record_joined_input(&mut self, collection: CollectionId, since: Timestamp, last_cut: Timestamp) {
+        self.joined_inputs.insert((collection, since), last_cut);
+    }
+
+    /// Lists those holds, until the resume history after their last report.
+    pub fn list_joined_inputs(&self) -> impl Iterator<Item = (CollectionId, Timestamp)> {
+        self.joined_inputs.keys().copied()
+    }
+
+    /// Returns the least since of each collection that has an outage.
     pub fn list_sinces(&self) -> impl Iterator<Item = (CollectionId, Timestamp)> + Clone {
         let mut previous_table = None;
         self.outages.keys().copied().filter(move |(table, _)| previous_table.replace(*table) != Some(*table))
@@ -55,7 +122,9 @@ impl Outages {
                 self.record_outage(table, continued_since.unwrap_or(stopped.resume_since), published);
             }
         }
-        self.outages.retain(|(table, _), ended_at| *ended_at > resume_since && inputs.graph.has_collection(*table));
+        for entries in [&mut self.outages, &mut self.joined_inputs] {
+            entries.retain(|(id, _), ended_at| *ended_at > resume_since && inputs.graph.has_collection(*id));
+        }
     }
 
     /// Returns the least since of the outages that each of `collections` depends on, if there are any.
@@ -68,18 +137,35 @@ impl Outages {
         if sinces.is_empty() {
             return sinces;
         }
-        // An input's identifier is below its consumer's, so each collection is visited once, and then after its inputs.
-        let (mut pending, mut reachable) = (BTreeSet::from_iter(collections), Vec::new());
-        while let Some(collection) = pending.pop_last() {
-            pending.extend(graph.list_inputs(collection));
-            reachable.push(collection);
-        }
-        for collection in reachable.into_iter().rev() {
-            let since = graph.list_inputs(collection).filter_map(|input| sinces.get(&input).copied()).min();
+        for collection in list_reachable(collections, graph).into_iter().rev() {
+            let since =
+                graph.list_inputs(collection).chain([collection]).filter_map(|id| sinces.get(&id).copied()).min();
             sinces.extend(since.map(|since| (collection, since)));
         }
         sinces
     }
+}
+
+/// Lists `collections` and their transitive inputs, each before its inputs.
+fn list_reachable(collections: impl Iterator<Item = CollectionId>, graph: &impl CollectionGraph) -> Vec<CollectionId> {
+    // An input's identifier is below its consumer's, so each collection is visited once.
+    let (mut pending, mut reachable) = (BTreeSet::from_iter(collections), Vec::new());
+    while let Some(collection) = pending.pop_last() {
+        pending.extend(graph.list_inputs(collection));
+        reachable.push(collection);
+    }
+    reachable
+}
+
+/// Returns whether all replicas of a partition of `view` are down or hydrating. The subscribers of one that has stopped
+/// get its error instead of waiting.
+fn is_view_unavailable(inputs: &RetentionInputs<impl CollectionGraph>, view: CollectionId) -> bool {
+    inputs.graph.list_live_replicas(view).any(|(partition, mut nodes)| {
+        nodes.all(|node| {
+            let exception = inputs.summary.exceptions.get(&(partition, node));
+            exception.is_some_and(|exception| !exception.is_hydrated && !exception.is_stopped)
+        })
+    })
 }
 
 /// Returns the tables with a partition whose replicas all lag, each with the least upper of those partitions.

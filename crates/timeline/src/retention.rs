@@ -17,6 +17,8 @@ use crate::{Compaction, FrontierSummary, Hold, HoldKind, LeaseTable, PublishedTi
 
 /// A lagging view holds this much before its upper, which covers the delay of its reports.
 const LAGGING_MARGIN_MS: u64 = 1000;
+/// The hold of a view is extended by its hydration for at most this long, which bounds that of an endless snapshot.
+const MAX_HYDRATION_LAG: Duration = Duration::from_secs(3600);
 /// An input keeps this much more than its consumer, so that a view which is rebuilt at its own
 /// since finds the input still readable when its stream opens.
 const INPUT_MARGIN_MS: u64 = 500;
@@ -40,6 +42,12 @@ pub trait CollectionGraph {
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)>;
     /// Lists the partitions of all tables, each with its replicas.
     fn list_table_replicas(&self) -> impl Iterator<Item = (PartitionId, &[NodeId])>;
+    /// Lists the partitions of `view` that readers depend on, each with its replicas on workers that are up. A table has
+    /// none.
+    fn list_live_replicas(
+        &self,
+        view: CollectionId,
+    ) -> impl Iterator<Item = (PartitionId, impl Iterator<Item = NodeId>)>;
 }
 
 /// The configured durations of retention.
@@ -49,7 +57,8 @@ pub struct RetentionConfig {
     pub hold_lease: Duration,
     /// The history that every collection keeps.
     pub default_history: Duration,
-    /// The history of a subscribed collection, and the most that a lagging view or a read behind it can hold.
+    /// The history of a subscribed collection, and the most that a lagging view or a read behind it can hold. A view
+    /// that has yet to catch up also holds the duration of its hydration.
     pub resume_history: Duration,
 }
 
@@ -105,12 +114,15 @@ impl RetentionPolicy {
 
     /// Continues the `outages` that an earlier leader has listed, as if they had lasted until `last_cut`.
     pub fn record_outages(&mut self, outages: &BTreeMap<CollectionId, Timestamp>, last_cut: Timestamp) {
-        outages.iter().for_each(|(table, since)| self.outages.record_outage(*table, *since, last_cut));
+        outages.iter().for_each(|(collection, since)| self.outages.inherit_outage(*collection, *since, last_cut));
     }
 
-    /// Lists the tables whose log is or recently was down, ascending, with the since that their subscribers keep.
-    pub fn list_outages(&self) -> impl Iterator<Item = (CollectionId, Timestamp)> + Clone {
-        self.outages.list_sinces()
+    /// Lists the collections that are or recently were down, ascending, with the since that their subscribers keep.
+    /// It includes the other inputs of those subscribers.
+    pub fn list_outages(&self) -> impl Iterator<Item = (CollectionId, Timestamp)> {
+        let mut sinces = BTreeMap::from_iter(self.outages.list_sinces());
+        self.outages.list_joined_inputs().for_each(|(collection, since)| lower_since(&mut sinces, collection, since));
+        sinces.into_iter()
     }
 
     /// Replaces the holds of `frontend` and renews its lease.
@@ -118,6 +130,9 @@ impl RetentionPolicy {
         // A subscription's hold outlives the lease, because the subscriber may resume on another frontend.
         let subscriptions = holds.extract_if(.., |hold| hold.kind == HoldKind::Subscription);
         self.record_subscriptions(subscriptions.filter_map(|hold| hold.collection), last_cut);
+        for hold in holds.extract_if(.., |hold| hold.kind == HoldKind::Input) {
+            hold.collection.inspect(|id| self.outages.record_joined_input(*id, hold.timestamp, last_cut));
+        }
         self.leases.renew_lease(frontend, holds, now_ms);
     }
 
@@ -136,6 +151,12 @@ impl RetentionPolicy {
         self.leases.expire_leases(now_ms);
         let resume_since = inputs.compute_since(self.config.resume_history);
         self.subscribed_at.retain(|id, (_, last_cut)| *last_cut > resume_since && graph.has_collection(*id));
+        self.outages.record_view_outages(
+            inputs,
+            self.subscribed_at.keys().copied(),
+            self.config.resume_history,
+            now_ms,
+        );
         self.outages.update_outages(inputs, resume_since);
         if self.catalog_version != Some(graph.get_catalog_version()) {
             self.catalog_version = Some(graph.get_catalog_version());
@@ -192,13 +213,20 @@ impl RetentionPolicy {
             let since = outage_sinces.get(&collection).map_or(resume_since, |since| resume_since.min(*since));
             add_hold(HoldKind::Subscription, collection, since);
         }
+        self.outages.list_joined_inputs().for_each(|(collection, since)| add_hold(HoldKind::Input, collection, since));
         if inputs.summary.is_empty() {
             return holds;
         }
         for (view, replicas) in inputs.graph.list_view_replicas() {
-            let uppers = replicas.filter_map(|(partition, node)| inputs.summary.get_lagging_upper(partition, node));
-            if let Some(upper) = uppers.min() {
-                add_hold(HoldKind::View, view, upper.saturating_sub(LAGGING_MARGIN_MS).max(resume_since));
+            let sinces = replicas.filter_map(|(partition, node)| {
+                let upper = inputs.summary.get_lagging_upper(partition, node)?;
+                // Another build would end its hydration as far behind as this one.
+                let hydration_lag = Duration::from_millis(inputs.summary.get_hydration_lag_ms(partition, node));
+                let max_lag = self.config.resume_history.saturating_add(hydration_lag.min(MAX_HYDRATION_LAG));
+                Some(upper.saturating_sub(LAGGING_MARGIN_MS).max(inputs.compute_since(max_lag)))
+            });
+            if let Some(since) = sinces.min() {
+                add_hold(HoldKind::View, view, since);
             }
         }
         holds

@@ -15,6 +15,7 @@ struct PartitionState {
     health: Health,
     is_hydrated: bool,
     is_stopped: bool,
+    hydration_lag_ms: u64,
 }
 
 /// Tracks the uppers of one worker's partitions and says when a report is due.
@@ -44,8 +45,10 @@ impl WorkerFrontiers {
     pub fn insert_partition(&mut self, partition: PartitionId, upper: Timestamp) {
         let is_stopped = self.partitions.get(&partition).is_some_and(|state| state.is_stopped);
         self.remove_partition(partition);
-        self.partitions
-            .insert(partition, PartitionState { upper, health: Health::NEW, is_hydrated: false, is_stopped });
+        self.partitions.insert(
+            partition,
+            PartitionState { upper, health: Health::NEW, is_hydrated: false, is_stopped, hydration_lag_ms: 0 },
+        );
     }
 
     /// Marks the hydrating `partition` as failed, until its hydration ends.
@@ -89,6 +92,11 @@ impl WorkerFrontiers {
             let is_unchanged = !state.is_hydrated || is_worker_behind && state.is_healthy();
             let health = if is_unchanged { state.health } else { state.health.classify(state.upper, pace) };
             self.have_exceptions_changed |= health != Health::Healthy || !state.is_healthy();
+            if !state.is_hydrated {
+                state.hydration_lag_ms = pace.latest.saturating_sub(state.upper);
+            } else if health == Health::Healthy {
+                state.hydration_lag_ms = 0;
+            }
             if health != state.health {
                 state.uncount(&mut self.healthy_counts);
                 state.health = health;
@@ -118,6 +126,7 @@ impl WorkerFrontiers {
             upper: state.upper,
             is_hydrated: state.is_hydrated,
             is_stopped: state.is_stopped,
+            hydration_lag_ms: state.hydration_lag_ms,
         });
         let is_hydrated =
             |partition: &PartitionId| self.partitions.get(partition).is_some_and(|state| state.is_hydrated);

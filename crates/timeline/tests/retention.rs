@@ -14,6 +14,7 @@ const INGEST_WORKERS: [NodeId; 2] = [NodeId(3), NodeId(4)];
 
 struct Graph {
     view_retention: Option<Duration>,
+    is_worker_up: bool,
 }
 
 impl CollectionGraph for Graph {
@@ -37,6 +38,15 @@ impl CollectionGraph for Graph {
         std::iter::once((VIEW, std::iter::once((PartitionId::new(VIEW, 0), WORKER))))
     }
 
+    fn list_live_replicas(
+        &self,
+        view: CollectionId,
+    ) -> impl Iterator<Item = (PartitionId, impl Iterator<Item = NodeId>)> {
+        (view == VIEW)
+            .then_some((PartitionId::new(VIEW, 0), self.is_worker_up.then_some(WORKER).into_iter()))
+            .into_iter()
+    }
+
     fn list_table_replicas(&self) -> impl Iterator<Item = (PartitionId, &[NodeId])> {
         std::iter::once((PartitionId::new(TABLE, 0), &INGEST_WORKERS[..]))
     }
@@ -56,7 +66,7 @@ impl Fixture {
         let [hold_lease, default_history, resume_history] = [5, 1, 60].map(Duration::from_secs);
         Self {
             policy: RetentionPolicy::new(RetentionConfig { hold_lease, default_history, resume_history }, [], 0),
-            graph: Graph { view_retention: None },
+            graph: Graph { view_retention: None, is_worker_up: true },
             summary: FrontierSummary::default(),
             skipped_time: SkippedTime::default(),
             archive_uppers: vec![0; 3],
@@ -70,7 +80,20 @@ impl Fixture {
         let published = PublishedTimestamp::from_oracle_answer(published);
         let inputs =
             RetentionInputs { graph, published, skipped_time, summary, stored_subscriptions, list_archive_uppers };
-        policy.build_compaction(&inputs, 0).unwrap()
+        policy.build_compaction(&inputs, published.get_timestamp()).unwrap()
+    }
+
+    fn find_subscription_hold(&mut self, published: Timestamp) -> Timestamp {
+        self.policy.record_subscriptions([VIEW], published);
+        self.build_compaction(published).find_hold(HoldKind::Subscription, VIEW).unwrap()
+    }
+
+    /// Makes the summary what the worker with `frontiers` reports at `latest`.
+    fn report_frontiers(&mut self, frontiers: &mut WorkerFrontiers, latest: Timestamp) {
+        frontiers.classify_partitions(&Pace { latest, overdue: latest - 40, expected: latest - 20, ..Pace::default() });
+        let exceptions = frontiers.take_report().unwrap().exceptions.into_iter();
+        self.summary = FrontierSummary::default();
+        self.summary.exceptions.extend(exceptions.map(|exception| ((exception.partition, WORKER), exception)));
     }
 }
 
@@ -167,4 +190,63 @@ fn recurring_outages_of_a_log_do_not_keep_the_subscription_hold_of_the_first() {
     }
     // The outage from 340,000 has just expired, and that from 370,000 keeps the 60 s before it.
     assert_eq!(hold, 310_000);
+}
+
+#[test]
+fn a_view_also_holds_the_duration_of_its_hydration_until_it_has_caught_up() {
+    let (mut fixture, mut frontiers, partition) =
+        (Fixture::new(), WorkerFrontiers::default(), PartitionId::new(VIEW, 0));
+    frontiers.insert_partition(partition, 100_000);
+    for (upper, published, expected) in [
+        (None, 400_000, Some(99_000)),
+        (Some(101_000), 410_000, Some(100_000)),
+        (Some(102_000), 500_000, Some(140_000)),
+        (Some(510_001), 510_000, None),
+    ] {
+        upper.inspect(|upper| frontiers.advance_partition(partition, *upper));
+        fixture.report_frontiers(&mut frontiers, published);
+        assert_eq!(fixture.build_compaction(published).find_hold(HoldKind::View, VIEW), expected);
+    }
+    frontiers.insert_partition(partition, 600_000);
+    fixture.report_frontiers(&mut frontiers, 9_000_000);
+    assert_eq!(fixture.build_compaction(9_000_000).find_hold(HoldKind::View, VIEW), Some(9_000_000 - 3_660_000));
+}
+
+#[test]
+fn a_subscription_hold_stops_while_its_view_is_down_or_hydrating_also_under_a_new_leader() {
+    let mut fixture = Fixture::new();
+    fixture.summary.lagging_nodes.insert(WORKER, 70_000);
+    assert_eq!([80_000, 90_000].map(|published| fixture.find_subscription_hold(published)), [20_000, 30_000]);
+    fixture.graph.is_worker_up = false;
+    assert_eq!([100_000, 106_000, 300_000].map(|published| fixture.find_subscription_hold(published)), [40_000; 3]);
+
+    let (mut successor, mut frontiers, partition) =
+        (Fixture::new(), WorkerFrontiers::default(), PartitionId::new(VIEW, 0));
+    successor.policy.record_outages(&fixture.policy.list_outages().collect(), 301_000);
+    assert_eq!(successor.find_subscription_hold(301_500), 40_000);
+    frontiers.insert_partition(partition, 297_000);
+    for published in [302_000, 402_000] {
+        successor.report_frontiers(&mut frontiers, published);
+        assert_eq!(successor.find_subscription_hold(published), 40_000);
+    }
+    // The replay gets the 100 s that this leader has seen and the resume history, although the view still lags.
+    frontiers.advance_partition(partition, 298_000);
+    successor.report_frontiers(&mut frontiers, 403_000);
+    assert_eq!([561_000, 562_000].map(|published| successor.find_subscription_hold(published)), [40_000, 502_000]);
+}
+
+#[test]
+fn the_other_inputs_of_a_subscription_keep_the_history_of_one_that_is_down() {
+    let subscriptions = [(TABLE, 900), (VIEW, 200)].map(|(id, since)| Hold::new(HoldKind::Subscription, id, since));
+    let compaction = Compaction::new([&subscriptions[..], &[Hold::new_global(HoldKind::Standing, 1000)]].concat(), 0);
+    let mut holds = LocalHolds::default();
+    let hold = holds.hold_joined_inputs([TABLE, VIEW].into());
+    assert_eq!(holds.build_joined_report(&compaction), [Hold::new(HoldKind::Input, TABLE, 200)]);
+    let mut fixture = Fixture::new();
+    fixture.policy.record_holds(FRONTEND, holds.build_joined_report(&compaction), 100_000, 0);
+    assert_eq!(fixture.build_compaction(159_000).get_since(TABLE), 200);
+    assert_eq!(Vec::from_iter(fixture.policy.list_outages()), [(TABLE, 200)]);
+    assert_eq!(fixture.build_compaction(160_000).get_since(TABLE), 159_000);
+    drop(hold);
+    assert_eq!(holds.build_joined_report(&compaction), []);
 }

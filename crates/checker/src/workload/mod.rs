@@ -275,11 +275,9 @@ impl Workload {
         let now = self.get_elapsed();
         let span = Span { session: self.recorder.activities.len(), started_at: now, finished_at: now };
         let mut snapshot = Snapshot::new(span, ReadMode::Historical, timestamp, Vec::new());
-        // Nothing writes there, and an open transaction gets 72000 if one of the new views is rebuilt meanwhile.
+        connection.execute_sql("BEGIN READ ONLY").await?;
         for relation in Relation::list_relations().filter(|relation| !Relation::TEMPORAL.contains(relation)) {
-            connection.execute_sql("BEGIN READ ONLY").await?;
             reader::extend_snapshot(connection, &mut snapshot, Query::for_relation(relation)).await?;
-            connection.execute_sql("COMMIT").await?;
         }
         self.recorder.history.lock().snapshots.push(snapshot);
         Ok(())

@@ -10,7 +10,9 @@ use tidemark_protocol::control::Report;
 use tidemark_repr::{CollectionId, Timestamp, planted};
 use tidemark_runtime::Network;
 use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
-use tidemark_timeline::{HistoricalHold, LocalHolds, OracleSamples, OracleValue, SnapshotHold, SubscriptionHold};
+use tidemark_timeline::{
+    HistoricalHold, JoinedInputsHold, LocalHolds, OracleSamples, OracleValue, SnapshotHold, SubscriptionHold,
+};
 use tokio::time::Instant;
 
 use super::{ControlClient, OracleClient};
@@ -140,6 +142,11 @@ impl ReadCoordinator {
         self.state.lock().holds.hold_subscription(collection)
     }
 
+    /// Keeps the history of all `collections` of one subscription for as long as an outage keeps that of one of them.
+    pub fn hold_joined_inputs(&self, collections: Arc<[CollectionId]>) -> JoinedInputsHold {
+        self.state.lock().holds.hold_joined_inputs(collections)
+    }
+
     /// Waits until `holds`, which were taken at `timestamp`, outlive this frontend or their collections are dropped.
     pub async fn wait_until_acknowledged(&self, holds: &[SubscriptionHold], timestamp: Timestamp) {
         let mut compactions = self.control.watch_compaction();
@@ -198,7 +205,8 @@ impl ReadCoordinator {
     async fn report_holds(self) {
         loop {
             let published = self.control.get_published().timestamp;
-            let holds = self.state.lock().holds.build_report(published);
+            let mut holds = self.state.lock().holds.build_report(published);
+            holds.extend(self.state.lock().holds.build_joined_report(&self.control.get_compaction()));
             self.control.send_report(Report::Holds(holds));
             tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         }

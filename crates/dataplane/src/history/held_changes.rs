@@ -4,6 +4,7 @@
 //! lacks those that were spilled, which a view that is down or a subscriber that is away still needs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::Timestamp;
@@ -18,6 +19,20 @@ use crate::host::{HostState, Replica};
 
 /// A hold that moves with the clock overtakes a copy that starts at it. This much later, there is time for a request.
 const EXPIRY_MARGIN_MS: u64 = 2000;
+
+/// An idle transaction must not block restarts and drains for good. Compute workers wait as long by default.
+const TRANSACTION_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns whether the new `replica` lacks the time of an open transaction, so that its peers have to stay. A checkpoint
+/// has no earlier row versions, and its changes expire with their own holds.
+pub(super) fn lacks_transaction_time(host: &HostState, replica: &Replica) -> bool {
+    let (metadata, compaction) = (host.cluster.get_metadata(), host.cluster.compaction.borrow().clone());
+    let Some(table) = metadata.catalog.get_item(replica.id.collection) else { return false };
+    let is_missing = |timestamp| timestamp >= table.created_at && !replica.store.is_index_readable(timestamp);
+    replica.registered_at.elapsed() < TRANSACTION_WAIT_TIMEOUT
+        && compaction.list_transaction_times().any(is_missing)
+        && Peers::list(host, replica.id).count_up_nodes() > 0
+}
 
 /// Returns the time after which the holds need every change of the table `replica`.
 fn get_held_since(host: &HostState, replica: &Replica) -> Timestamp {

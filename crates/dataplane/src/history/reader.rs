@@ -110,6 +110,21 @@ impl HostState {
         timestamp: Timestamp,
         selection: Selection,
     ) -> Result<Scan, Refusal> {
+        // This precedes the read, which may miss a snapshot that is stored meanwhile.
+        let is_final = replica.snapshot_requests.has_request_ended(timestamp);
+        let result = self.open_stored_scan(replica, timestamp, selection).await;
+        let is_pending = matches!(result, Err(Refusal::Compacted { .. }))
+            && !is_final
+            && replica.snapshot_requests.request_snapshot(timestamp, &self.cluster.compaction.borrow());
+        if is_pending { Err(Refusal::Unavailable) } else { result }
+    }
+
+    async fn open_stored_scan(
+        &self,
+        replica: &Replica,
+        timestamp: Timestamp,
+        selection: Selection,
+    ) -> Result<Scan, Refusal> {
         let local_result = self.open_local_scan(replica.id, Some(replica), timestamp, &selection).await;
         let Err(Refusal::Compacted { since }) = local_result else { return local_result };
         let selection = &selection;

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 
 use super::archiver::{build_status, follow_archive};
 use super::completeness::Completeness;
-use super::held_changes::{copy_held_changes, has_held_changes};
+use super::held_changes::{copy_held_changes, has_held_changes, lacks_transaction_time};
 use crate::host::{HostState, Replica};
 
 /// The partitions that a worker copies at the same time, which bounds their load on the disk of the logs.
@@ -124,6 +124,7 @@ impl Supervisor {
                     copy.task.spawn(copy_held_changes(host.clone(), replica.clone(), slots, completeness));
                 }
             }
+            incomplete_logs.extend(lacks_transaction_time(host, replica).then_some(log));
             self.tables.insert(partition, (Arc::downgrade(replica), copy));
         }
         incomplete_logs

@@ -48,7 +48,12 @@ impl HistoryUsage {
 
     /// Returns how many of those bytes cannot wait for the disk any longer.
     pub fn count_overdue_change_bytes(self) -> usize {
-        self.count_excess_change_bytes().saturating_sub(MIN_SPILL_BACKLOG_BYTES.max(self.budget_bytes / 4))
+        self.count_excess_change_bytes().saturating_sub(self.get_backlog_limit_bytes())
+    }
+
+    /// Returns how many bytes of changes may wait for the disk.
+    pub fn get_backlog_limit_bytes(self) -> usize {
+        MIN_SPILL_BACKLOG_BYTES.max(self.budget_bytes / 4)
     }
 }
 

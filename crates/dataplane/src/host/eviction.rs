@@ -81,15 +81,17 @@ impl Eviction {
         Ok(())
     }
 
-    /// Revokes the holds on the oldest changes of the largest changelogs. Those of archives go last, because they leave
-    /// a gap in retained history.
-    pub fn revoke_changes(&self, required_bytes: usize) {
+    /// Revokes the holds on the oldest changes of the largest changelogs. Those of archives leave a gap in retained
+    /// history, so `archive_tolerance_bytes` of the `required_bytes` may stay. Returns whether the others did not suffice.
+    pub fn revoke_changes(&self, required_bytes: usize, archive_tolerance_bytes: usize) -> bool {
         let find_archive_hold = |replica: &Replica| {
             self.compaction.find_hold(HoldKind::Archive, replica.id.collection).unwrap_or(Timestamp::MAX)
         };
         let (required_bytes, first_count) = self.drop_changes(required_bytes, find_archive_hold);
-        let (_, second_count) = self.drop_changes(required_bytes, |_| Timestamp::MAX);
+        let (_, second_count) =
+            self.drop_changes(required_bytes.saturating_sub(archive_tolerance_bytes), |_| Timestamp::MAX);
         record_revocations(first_count + second_count);
+        required_bytes > 0
     }
 
     /// Revokes the snapshot holds, or else the hold on one index, that free the most versions.

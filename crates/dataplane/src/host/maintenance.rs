@@ -69,7 +69,9 @@ fn find_file_since(host: &HostState, partition: PartitionId) -> (Timestamp, bool
     // A restoration writes a snapshot before the changes that make it useful.
     let since = host.replicas.load().get(&partition).map(|replica| {
         let is_restoring = replica.store.is_hydrated() && replica.is_restoring_history.load(Ordering::SeqCst);
-        if is_restoring { 0 } else { replica.get_required_since(&compaction) }
+        let since = if is_restoring { 0 } else { replica.get_required_since(&compaction) };
+        let first_snapshot = replica.snapshot_requests.expire_requests(&compaction);
+        first_snapshot.map_or(since, |timestamp| since.min(timestamp.saturating_sub(1)))
     });
     let is_dropped = metadata.catalog.get_item(partition.collection).is_none();
     (if is_dropped { Timestamp::MAX } else { since.unwrap_or(compaction.get_partition_since(partition)) }, false)
@@ -99,9 +101,9 @@ impl Maintenance {
         self.compact_replicas(host, &replicas, &compaction);
         self.tolerated_bytes += replicas.iter().map(|replica| replica.take_initial_change_bytes()).sum::<usize>();
         self.tolerated_bytes = self.tolerated_bytes.min(self.usage.count_excess_change_bytes());
-        if self.usage.is_above_budget() {
-            self.evict_history(host, Eviction::new(replicas.clone(), compaction));
-        }
+        let is_backlog_full =
+            self.usage.is_above_budget() && self.evict_history(host, Eviction::new(replicas.clone(), compaction));
+        host.is_archive_backlog_full.store(is_backlog_full, Ordering::Relaxed);
         let mut building: Vec<_> = replicas.iter().collect();
         loop {
             building.retain(|replica| !replica.store.build_indexes(INDEX_BUILD_ENTRY_COUNT));
@@ -161,15 +163,21 @@ impl Maintenance {
         self.has_spill_failed = result.is_err();
     }
 
-    fn evict_history(&mut self, host: &Arc<HostState>, eviction: Eviction) {
+    /// Returns whether the changes that archives lack exceed what may wait for the disk.
+    fn evict_history(&mut self, host: &Arc<HostState>, eviction: Eviction) -> bool {
         eviction.revoke_versions(self.usage);
         let excess_bytes = self.usage.count_excess_change_bytes();
         let required_bytes = eviction.drop_archived_changes(excess_bytes);
         let overdue_bytes = self.usage.count_overdue_change_bytes().saturating_sub(excess_bytes - required_bytes);
         if self.spill.is_empty() && required_bytes > 0 {
-            self.spill.spawn(eviction.spill_changes(host.clone(), required_bytes));
-        } else if overdue_bytes > self.tolerated_bytes {
-            eviction.revoke_changes(overdue_bytes - self.tolerated_bytes);
+            self.spill.spawn(eviction.clone().spill_changes(host.clone(), required_bytes));
+            if !self.has_spill_failed {
+                return false;
+            }
         }
+        // A restart on a full disk must not admit another backlog.
+        let ignored_bytes = if self.has_spill_failed { 0 } else { self.tolerated_bytes };
+        let archive_tolerance_bytes = self.usage.get_backlog_limit_bytes() + self.tolerated_bytes - ignored_bytes;
+        overdue_bytes > ignored_bytes && eviction.revoke_changes(overdue_bytes - ignored_bytes, archive_tolerance_bytes)
     }
 }

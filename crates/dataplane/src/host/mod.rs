@@ -5,11 +5,12 @@ mod eviction;
 mod maintenance;
 mod replica;
 mod restoration;
+mod snapshot_requests;
 mod unregistered;
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,15 +20,19 @@ use parking_lot::Mutex;
 use tidemark_client::{ControlClient, HistoryClient, NodeContext};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::{LogId, PartitionId, SqlError, Timestamp, UpdateBatch, WorkingSet};
+use tidemark_repr::{
+    CollectionId, LogId, PartitionId, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, WorkingSet,
+};
 use tidemark_runtime::fs;
 use tidemark_runtime::pool::{self, AdmissionQueue, Priority, TaskControl};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Listener, Message, Sender, Service, batch_writes, serve_requests};
 use tidemark_store::{Change, Changes, Partition};
+use tidemark_timeline::HoldKind;
 use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use replica::{Replica, StreamHold};
+pub use snapshot_requests::SnapshotRequests;
 
 use tidemark_client::ClusterView;
 use tidemark_protocol::replica::PartitionStatus;
@@ -95,6 +100,8 @@ pub(crate) struct HostState {
     pub read_limits: ReadLimits,
     /// See [`PartitionHost::has_complete_history`].
     pub complete_logs: Mutex<BTreeSet<LogId>>,
+    /// See [`PartitionHost::check_history_space`].
+    is_archive_backlog_full: AtomicBool,
 }
 
 impl HostState {
@@ -165,6 +172,7 @@ impl PartitionHost {
             history_server: HistoryServer::new(),
             read_limits: ReadLimits::new(config.history_budget_bytes),
             complete_logs: Mutex::default(),
+            is_archive_backlog_full: AtomicBool::new(false),
             config,
         });
         let network = &state.cluster.network;
@@ -206,7 +214,8 @@ impl PartitionHost {
     }
 
     /// Like [`PartitionHost::create_partition`], with [`HostedPartition::set_restoring_history`] set
-    /// before any request can see the partition.
+    /// before any request can see the partition. Unless it is a copy, the caller must serve
+    /// [`HostedPartition::get_snapshot_requests`].
     pub fn create_restoring_partition(
         &self,
         id: PartitionId,
@@ -215,6 +224,9 @@ impl PartitionHost {
     ) -> HostedPartition {
         let replica = Replica::new(id, Arc::new(Partition::new(key_columns, as_of)));
         replica.is_restoring_history.store(true, Ordering::SeqCst);
+        if !id.is_copy() {
+            replica.snapshot_requests.enable_requests(as_of);
+        }
         self.register_replica(replica)
     }
 
@@ -260,6 +272,18 @@ impl PartitionHost {
     /// replicas have them.
     pub fn has_complete_history(&self, log: LogId) -> bool {
         self.state.complete_logs.lock().contains(&log)
+    }
+
+    /// Fails with 53100 if retained history depends on one of `tables`, and this worker could not keep further changes.
+    pub fn check_history_space(&self, mut tables: impl Iterator<Item = CollectionId>) -> SqlResult<()> {
+        let is_retained = |table| self.state.cluster.compaction.borrow().find_hold(HoldKind::Archive, table).is_some();
+        if !self.state.is_archive_backlog_full.load(Ordering::Relaxed) || !tables.any(is_retained) {
+            return Ok(());
+        }
+        let error =
+            SqlError::new(SqlState::DISK_FULL, "cannot append to the log: retained history cannot be written to disk");
+        Err(error
+            .with_hint("Free disk space on the ingest workers, raise --history-quota-bytes, or reset RETAIN HISTORY."))
     }
 
     /// Returns the state of every registered partition.

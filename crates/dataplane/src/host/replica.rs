@@ -14,6 +14,7 @@ use tidemark_timeline::{Compaction, Hold, HoldKind, Retention};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::snapshot_requests::SnapshotRequests;
 use crate::history::HistoryDirectory;
 use crate::stream::{CatchUpQueue, Fanout, LiveStream};
 
@@ -48,9 +49,11 @@ struct Waiters {
 pub(crate) struct Replica {
     pub id: PartitionId,
     pub store: Arc<Partition>,
+    pub registered_at: Instant,
     pub is_restoring_history: AtomicBool,
     /// The times that were refused because the history is being restored.
     pub(super) requested_times: Mutex<BTreeSet<Timestamp>>,
+    pub snapshot_requests: Arc<SnapshotRequests>,
     /// The changes through this time leave memory whatever holds them.
     evicted_since: AtomicU64,
     /// The size of the changelog at the registration, until it is taken.
@@ -74,8 +77,10 @@ impl Replica {
             streamed_upper: AtomicU64::new(store.get_upper()),
             initial_change_bytes: AtomicUsize::new(store.get_stats().changelog_bytes),
             store,
+            registered_at: Instant::now(),
             is_restoring_history: AtomicBool::new(false),
             requested_times: Mutex::default(),
+            snapshot_requests: Arc::default(),
             catch_up_queue: CatchUpQueue::default(),
             evicted_since: AtomicU64::new(0),
             needs_key_index: AtomicBool::new(false),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_repr::{PartitionId, Timestamp};
 use tidemark_store::{Partition, Selection};
 
-use super::{HostedPartition, PartitionHost};
+use super::{HostedPartition, PartitionHost, SnapshotRequests};
 
 impl PartitionHost {
     /// Writes the contents of `store` at `timestamp` to a file of the partition `id`. The spilled changes that follow
@@ -22,6 +22,11 @@ impl PartitionHost {
 }
 
 impl HostedPartition {
+    /// Returns the requests of transactions for times before the start of this partition.
+    pub fn get_snapshot_requests(&self) -> Arc<SnapshotRequests> {
+        self.replica.snapshot_requests.clone()
+    }
+
     /// Lists the times for whose restoration readers have waited, ascending.
     pub fn list_requested_times(&self) -> Vec<Timestamp> {
         self.replica.requested_times.lock().iter().copied().collect()

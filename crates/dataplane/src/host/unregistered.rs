@@ -65,7 +65,7 @@ impl PartitionHost {
             metrics::counter!("tidemark_history_write_failures_total").increment(1);
             if overdue_bytes > 0 {
                 tracing::warn!(%error, overdue_bytes, "cannot move replayed history to disk, so its holds are revoked");
-                eviction.revoke_changes(overdue_bytes);
+                eviction.revoke_changes(overdue_bytes, usage.get_backlog_limit_bytes());
                 compact_replicas();
             }
         }

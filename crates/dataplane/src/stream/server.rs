@@ -103,8 +103,11 @@ async fn serve_stream(
     let replica = host.wait_for_replica(partition).await?;
     let mut task =
         StreamTask { host, stream: stream.clone(), hold: replica.create_stream_hold(start.get_since()), replica };
-    // Fails at once if the changes after the start are gone.
-    task.host.read_changes(&task.replica, start.get_since(), 0).await?;
+    // Fails at once if the changes after the start are gone, unless a view may need only the snapshot for a transaction.
+    if !matches!(start, StreamStart::Snapshot { as_of } if task.host.cluster.compaction.borrow().has_transaction_at(as_of))
+    {
+        task.host.read_changes(&task.replica, start.get_since(), 0).await?;
+    }
     task = match start {
         StreamStart::Snapshot { as_of } => {
             snapshots.send_snapshot(task, as_of, SnapshotContents::RowsAndErrors).await?

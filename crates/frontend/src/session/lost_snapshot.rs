@@ -33,6 +33,10 @@ impl Session {
 
     /// Returns whether the statement that ended with `error` must run again. The transaction then has no snapshot.
     pub(super) fn discard_lost_snapshot(&mut self, retries: &mut SnapshotRetries, error: Option<&SqlError>) -> bool {
+        // Unless it is discarded below, the client learns a result of this snapshot.
+        if let Some(snapshot) = &mut self.transaction.snapshot {
+            snapshot.hold.mark_transaction();
+        }
         // `AS OF` does not use the transaction's snapshot.
         let Some((error, snapshot)) = error.zip(self.transaction.snapshot.as_ref()) else { return false };
         let control = &self.frontend.node.control;

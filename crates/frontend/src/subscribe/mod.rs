@@ -25,13 +25,14 @@ use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Datum, Row, RowPacker, SqlError, SqlResult, Timestamp};
 use tidemark_sql::plan::SubscribePlan;
-use tidemark_timeline::{SnapshotHold, SubscriptionHold};
+use tidemark_timeline::{JoinedInputsHold, SnapshotHold, SubscriptionHold};
 
 pub use self::copy::{EncodingCache, SubscriptionEncoder};
 pub use self::definition::{SubscribedQuery, check_no_added_column, only_adds_result_columns};
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
 use self::input::InputStream;
+use self::position::wait_until_in_lineage;
 pub use self::position::{check_archived_views, check_position, check_resume_time};
 use self::sequencer::{Event, Sequencer};
 use crate::security::access::ReadAccess;
@@ -74,6 +75,7 @@ pub struct Subscription {
     output_bytes: usize,
     memory: MemoryReservation,
     holds: Vec<SubscriptionHold>,
+    _joined_inputs_hold: Option<JoinedInputsHold>,
     /// The client and the time of `holds`, until a progress row may rely on them.
     pending_acknowledgment: Option<(ReadCoordinator, Timestamp)>,
 }
@@ -98,8 +100,8 @@ impl Subscription {
         let limit_bytes = frontend.config.max_result_bytes;
         let evaluation = Evaluation::new(&relation, plan, &catalog, as_of, first_live_time, limit_bytes)?;
         let sources = evaluation.get_sources();
-        let collections = plan.relation.list_collections().into_iter();
-        let holds = collections.map(|collection| frontend.reads.hold_subscription(collection)).collect();
+        let collections: Arc<[_]> = plan.relation.list_collections().into_iter().collect();
+        let holds = collections.iter().map(|collection| frontend.reads.hold_subscription(*collection)).collect();
         let stream = InputStream::open(frontend, &catalog, sources, evaluation.get_stream_start(), limit_bytes)?;
         let envelope = Envelope {
             column_count: relation.get_arity(),
@@ -121,6 +123,7 @@ impl Subscription {
             output_bytes: 0,
             memory: MemoryReservation::default(),
             holds,
+            _joined_inputs_hold: (collections.len() > 1).then(|| frontend.reads.hold_joined_inputs(collections)),
             pending_acknowledgment: plan.with_progress.then(|| (frontend.reads.clone(), read_timestamp)),
         })
     }
@@ -208,7 +211,10 @@ impl Subscription {
             reads.wait_until_acknowledged(&self.holds, *timestamp).await;
             self.pending_acknowledgment = None;
         }
-        let published = self.access.wait_until_readable(due_time).await?;
+        let mut published = self.access.wait_until_readable(due_time).await?;
+        if self.envelope.with_progress {
+            published = published.min(wait_until_in_lineage(&self.access.watch_lineage(), due_time).await);
+        }
         let input_bytes = self.sequencer.get_buffered_bytes();
         self.sequencer.deliver_events(published, &self.access.watch_lineage().borrow(), &mut self.events);
         self.output_bytes += input_bytes - self.sequencer.get_buffered_bytes();

@@ -4,12 +4,28 @@
 //! timestamp alone is a position only in a deployment that was never restored. An upgrade and a rollback of all data
 //! directories also change the contents of past times, and the lineage of the cuts reveals both.
 
+use std::time::Duration;
+
 use tidemark_catalog::Catalog;
 use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_runtime::DeploymentIdentity;
 use tidemark_sql::plan::SubscribePlan;
-use tidemark_timeline::Lineage;
+use tidemark_timeline::{Lineage, Pace};
+use tokio::sync::watch;
+
+/// Waits until a cut of `lineage` has closed `timestamp`, and returns the last closed time. The oracle can be ahead of
+/// the feed, and only the lineage tells whether a time lies between two epochs. Cancel safe.
+pub(super) async fn wait_until_in_lineage(lineage: &watch::Receiver<Lineage>, timestamp: Timestamp) -> Timestamp {
+    loop {
+        let last_closed = lineage.borrow().get_last_cut() + 1;
+        if timestamp <= last_closed {
+            return last_closed;
+        }
+        // A cut without a change notifies no receiver.
+        tokio::time::sleep(Duration::from_millis(Pace::MIN_INTERVAL_MS)).await;
+    }
+}
 
 /// Fails with 72000 if `plan` may continue the history of a deployment other than `identity`. `named_deployment`
 /// is the value of its `DEPLOYMENT` option.

@@ -102,6 +102,10 @@ impl Sequencer {
         let due_time = match self.spans.front() {
             // Waiting for the first advance reports a compacted input before any row.
             _ if !self.is_started => self.progress + 1,
+            // A temporal view without a table computes its changes long before they are due.
+            Some(span) if self.with_progress && self.progress + IDLE_PROGRESS_INTERVAL_MS <= span.lower => {
+                self.progress + IDLE_PROGRESS_INTERVAL_MS
+            }
             Some(span) => span.timestamp + 1,
             None if self.with_progress => self.progress + IDLE_PROGRESS_INTERVAL_MS,
             None => Timestamp::MAX,
@@ -198,6 +202,20 @@ mod tests {
         sequencer.advance_upper(52);
         sequencer.deliver_events(51, &lineage, &mut output);
         let expected = [(AS_OF, true), (20, false), (30, false), (51, true)];
+        assert_eq!(output.iter().map(describe_event).collect::<Vec<_>>(), expected);
+    }
+
+    #[test]
+    fn markers_continue_before_a_buffered_change_in_the_future() {
+        let (mut sequencer, mut output) = (Sequencer::new(true, AS_OF, None), VecDeque::new());
+        sequencer.push_span(ChangeSpan { lower: 90, timestamp: 90, rows: [(Row::EMPTY, 1)].into_iter().collect() });
+        sequencer.advance_upper(Timestamp::MAX);
+        for published in AS_OF..100 {
+            if sequencer.get_release_time() <= published {
+                sequencer.deliver_events(published, &Lineage::default(), &mut output);
+            }
+        }
+        let expected = [(AS_OF, true), (11, true), (31, true), (51, true), (71, true), (90, false), (91, true)];
         assert_eq!(output.iter().map(describe_event).collect::<Vec<_>>(), expected);
     }
 

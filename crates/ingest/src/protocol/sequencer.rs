@@ -181,6 +181,11 @@ impl<Responder> Sequencer<Responder> {
         self.ready.push_back(submission);
     }
 
+    /// Returns whether the transaction `id` was submitted before, so that it may commit whatever a resend is told.
+    pub fn has_transaction(&self, id: TransactionId, state: &LogState) -> bool {
+        state.get_outcome(id).is_some() || self.transactions.contains_key(&id)
+    }
+
     fn build_overload_response(&self) -> WriteResponse {
         let message = format!(
             "the log is overloaded: {} bytes of writes are queued and the limit is {} bytes",

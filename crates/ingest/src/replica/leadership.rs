@@ -179,7 +179,14 @@ impl Leadership {
     pub fn handle_operation(&mut self, operation: WriteOperation, responder: Responder, state: &LogState) {
         match (&mut self.phase, operation) {
             (Phase::Leading(active), WriteOperation::Submit { term, submission }) if term == active.term.to_u64() => {
-                active.sequencer.submit(submission, responder, state);
+                let tables = submission.request.writes.iter().map(|writes| writes.partition.collection);
+                match self.context.worker.host.check_history_space(tables) {
+                    Err(error) if !active.sequencer.has_transaction(submission.id, state) => {
+                        self.refusal_count.increment(1);
+                        responder.send(WriteResponse::Refused(error)).ok();
+                    }
+                    _ => active.sequencer.submit(submission, responder, state),
+                }
             }
             (Phase::Leading(active), WriteOperation::Abort(id)) => active.sequencer.abort_prepare(id, responder),
             _ => drop(responder.send(WriteResponse::NotLeader)),

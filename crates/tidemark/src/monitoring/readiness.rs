@@ -68,7 +68,8 @@ impl Monitor {
             require(replica.storage_error.is_none(), &format!("log {log} has a storage error; see `tidemark logs`"))?;
             require(replica.awaited_peers.is_empty(), &format!("log {log} waits for its other replicas"))?;
             require(replica.is_voter && replica.applied_timestamp > 0, &format!("log {log} is catching up"))?;
-            require(replica.has_complete_history, &format!("log {log} is copying history from its other replicas"))?;
+            let reason = format!("log {log} is copying history from its other replicas, or waits for a transaction");
+            require(replica.has_complete_history, &reason)?;
         }
         Ok(())
     }
@@ -78,7 +79,9 @@ fn check_worker(control: &ControlClient) -> Result<(), String> {
     let (node, summary) = (control.get_node_id(), control.get_summary());
     let local = summary.exceptions.iter().filter(|((_, worker), _)| *worker == node);
     // No wait repairs a stopped view. It is reported as a lag of its own.
-    let hydrating_count = local.filter(|(_, exception)| !exception.is_hydrated && !exception.is_stopped).count();
+    let hydrating = local.filter(|(_, exception)| !exception.is_hydrated && !exception.is_stopped);
+    let metadata = control.get_metadata();
+    let hydrating_count = hydrating.filter(|((id, _), _)| !metadata.is_hydration_blocked(&summary, *id, node)).count();
     if hydrating_count > 0 {
         return Err(format!("{hydrating_count} replicas are hydrating"));
     }

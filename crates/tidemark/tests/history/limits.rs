@@ -109,3 +109,29 @@ async fn an_outage_that_exceeds_the_quota_loses_only_its_own_times() {
     cluster.crash_and_restart();
     reads.assert_retained(&connect_client(&cluster).await).await;
 }
+
+#[tokio::test]
+async fn writes_are_refused_before_retained_changes_that_fit_no_file_are_dropped() {
+    let flags = ["--set=ingest.history-quota-bytes=100000", "--set=ingest.checkpoint-bytes=10000000000"];
+    let (_cluster, client) = start_cluster(1, &[BUDGET_FLAGS, flags].concat()).await;
+    let schema = "CREATE TABLE pages (id int PRIMARY KEY, version int, body text) WITH (RETAIN HISTORY FOR '1h');
+        CREATE TABLE drafts (id int PRIMARY KEY); INSERT INTO pages VALUES (1, 0, '')";
+    query_rows(&client, schema).await;
+    let (update, mut timestamps) = ("UPDATE pages SET version = version + 1, body = repeat('x', 4 << 20)", Vec::new());
+    let error = loop {
+        match client.batch_execute(update).await {
+            Ok(()) => timestamps.push(query_integer(&client, "SHOW last_commit_timestamp").await),
+            Err(error) => break error,
+        }
+        assert!(timestamps.len() < 120, "960 MiB of changes were accepted");
+    };
+    assert_eq!(error.code().map(|state| state.code()), Some("53100"), "{error:?}");
+    query_rows(&client, "INSERT INTO drafts VALUES (1)").await;
+    assert_eq!(query_integer(&client, "SELECT version FROM pages").await, timestamps.len() as i64);
+    assert_eq!(
+        query_integer(&client, &format!("SELECT version FROM pages WHERE id = 1 AS OF {}", timestamps[0])).await,
+        1
+    );
+    query_rows(&client, "ALTER TABLE pages RESET (RETAIN HISTORY)").await;
+    wait_until(async || client.batch_execute(update).await.map_err(|error| error.to_string())).await;
+}

@@ -8,6 +8,7 @@ mod limits;
 mod replacements;
 mod replays;
 mod resumes;
+mod slow_views;
 
 use std::path::PathBuf;
 

@@ -65,11 +65,10 @@ async fn only_the_times_above_the_memory_limit_are_missing_from_the_archive() {
         if id == 2 || id == 4 {
             let insertion = "INSERT INTO notes SELECT id, rpad(id::text, 2000, 'x') FROM generate_series(10, 2000) id";
             failing_times.push(commit_statement(&client, insertion).await);
+            // The recovery between the two failures is much shorter than either.
+            wait_until_true(&client, &format!("SELECT mz_now() > {} + 1500", failing_times.last().unwrap())).await;
             let timestamp = commit_statement(&client, "DELETE FROM notes WHERE id >= 10").await;
             expected.push((timestamp, id));
-            // A search for the end of a failing interval looks at most as far again.
-            let end = 2 * timestamp - failing_times.last().unwrap() + 100;
-            wait_until_true(&client, &format!("SELECT mz_now() > {end}")).await;
         }
     }
     let last_timestamp = expected.last().unwrap().0;
