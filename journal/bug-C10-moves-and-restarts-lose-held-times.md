@@ -30,7 +30,9 @@ a client that polls one timestamp would keep it for good. Covering surplus snaps
 later; up to 55 s with an old transaction. Rebalancing moves a few ranges at a time, so it slows down accordingly. Frontier reports and summaries have
 a new field. A frontend with 20,000 leaked snapshots sends 2.4 times the earlier maximum of holds.
 
-**Limits that remain.** A transaction that still runs 60 s after the new replica's snapshot can get 72000. So can an `AS OF` query that starts
+A transaction that outlasts the wait is served by the [fix of K25](bug-K25-rebuild-ends-transactions.md).
+
+**Limit that remains.** An `AS OF` query can get 72000 if it starts
 within the 0.2 s that a hold takes to arrive, counted from the end of the history.
 
 **Tests.** `held_times::*` (operations), `leases::tests::the_snapshots_of_the_most_sessions_are_all_reported` (timeline).

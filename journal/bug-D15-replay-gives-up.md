@@ -31,6 +31,11 @@ one snapshot at the memory limit for each.
 `the_output_of_a_replay_does_not_count_toward_the_memory_limit` and `only_the_times_above_the_memory_limit_are_missing_from_the_archive` in
 `tidemark/tests/history/replays.rs`, and the tests of `compute/src/replay_plan.rs`. The retry after an input's 53200 has no Rust test, because that limit is at least 1 GiB.
 
-## Test of what is open
+## Short recoveries
 
-An expected failure in `tests/known_issues`: `short_recovery_is_not_archived.py`.
+That estimate was too high for most views: one without `mz_now()` can recover only when an input changes. After a failed snapshot the replay now reads on
+to the next change, and probes exactly there. It does so until the failed snapshots of one restoration have taken 60 s, and then searches as before, as it always does for a temporal view.
+Without a bound, a view that fails under steady writes would need more probes than time passes, and its archive would never continue.
+
+The archive can wait 60 s longer. `only_the_times_above_the_memory_limit_are_missing_from_the_archive` now has a recovery of a few cuts between two failures of 1.5 s.
+The times at which a view does exceed its limit have no result to retain: a read gave 53200 at those times too.

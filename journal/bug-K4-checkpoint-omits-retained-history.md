@@ -20,8 +20,13 @@ other data that does not fit.
 Failing `/readyz` after an omission would protect a rolling restart, but not a loss of power. No fix can accept all 60 updates: their 120 MB of changes do not
 fit 40 MiB. The original reproduction therefore now stops at a refused update. A variant that accepts the refusal loses no time.
 
-A worker still drops changes from memory once more than 512 MiB wait for a file. That needs a disk with less free space than the logs' reserve but more than
-512 MiB, and is counted in `tidemark_hold_revocations_total`.
+## Changes that wait for a file
+
+A worker also dropped retained changes from memory once more than 512 MiB waited for a file. At that size, a log's leader now refuses with 53100 the writes to tables
+that retained history depends on, and changes under an `archive` hold are dropped only at twice the size. That second bound protects the memory of a follower, whose
+leader has the changes, and of a compute worker, which cannot refuse writes. A view whose own changes fit neither its archive nor its worker's disk can therefore still get a gap.
+
+Test: `writes_are_refused_before_retained_changes_that_fit_no_file_are_dropped` (history).
 
 ## Cost
 

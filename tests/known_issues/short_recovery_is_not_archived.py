@@ -1,4 +1,4 @@
-"""A replay must restore a time at which its view does not fail, also between two intervals in which it does.
+"""A replay must restore a time at which its temporal view does not fail, also between two intervals in which it does.
 
 Steps: while the compute worker is down, the view's input exceeds `--view-memory-limit-bytes` twice for `FAILURE_SECONDS`,
 with a short recovery in between. The restarted worker replays these times. `--control` omits the second failure.
@@ -34,7 +34,8 @@ def exceed_memory_limit():
 connection.run_query("CREATE TABLE notes (id int PRIMARY KEY, body text)")
 connection.run_query("INSERT INTO notes VALUES (1, 'first')")
 connection.run_query(
-    "CREATE MATERIALIZED VIEW bodies WITH (RETAIN HISTORY FOR '1h') AS SELECT count(DISTINCT body) FROM notes"
+    "CREATE MATERIALIZED VIEW bodies WITH (RETAIN HISTORY FOR '1h') AS SELECT count(DISTINCT body) FROM notes "
+    "WHERE mz_now() > id"
 )
 assert connection.run_query("SELECT * FROM bodies") == [("1",)]
 cluster.kill_nodes("compute-00")

@@ -1,0 +1,17 @@
+# D27: a subscriber of a join cannot resume after a long outage of one log
+
+**Found by** a tester of the fix of D21 (`query_resume_after_log_outage.py`).
+
+**How it showed.** A log of one table was down for longer than `--resume-history`. A resume after less than 1 s away gave 72000 for the other table.
+
+**Cause.** The subscriber's position stopped with its slowest input, but the holds of the others moved on. The leader does not know which collections share a subscriber.
+
+**Fix.** If the subscription holds of one subscriber's inputs differ, its frontend reports the earliest for the others. The leader keeps that until the resume
+history after the last report, and stores it with the outages.
+
+**What failed.** The first version kept these holds under the frontend's lease, so they ended with the connection. Making them subscription holds would let two
+inputs keep each other's hold for good.
+
+**Cost.** Those inputs keep their changes during the outage, within the history budget and quota.
+
+**Test.** `the_other_inputs_of_a_subscription_keep_the_history_of_one_that_is_down` (timeline).
