@@ -19,12 +19,15 @@ rows. It then takes no keys from their unfiltered rows, filters before it joins,
 to an eighth to the memory limit. Lagging views and views after own writes needed no change: they pass only comparisons with evaluated
 constants to the definition.
 
+After that, a subscription to a temporal view still took 0.48 s or 5 ms, depending on a row that was not visible yet: its predicates were
+merged into the temporal filter. Its plan now keeps the barrier between the two.
+
 **Rejected.** Pushing only key equalities would make every other selective query fetch whole tables, and so give 53200 in ordinary use.
 A list of permitted functions for constants would turn `key = md5($1)` into a scan.
 
 **What remains.** The rows that pass a pushed comparison still take time and memory, which many repetitions can measure, also against
-the memory limit of the process or of a subscription. A dataflow must evaluate the expressions above a temporal filter when a row
-arrives, so a slow one delays a subscription's progress for a row that is not visible yet. Neither was reproduced.
+the memory limit of the process or of a subscription. A role that may create a materialized view can still merge a slow
+predicate into a plain view's temporal filter; the stage planner accepts no barrier, and stored views keep their stages. Neither was reproduced.
 
 **Cost.** Other predicates, such as `document @> $1`, run above a barrier that does more than filter one table. That includes
 `WITH ... AS MATERIALIZED`. A join by a column of a barrier view can take further round trips.

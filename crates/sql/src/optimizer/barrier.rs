@@ -39,13 +39,19 @@ impl Pushdown<'_> {
     /// Returns a plan for the rows of the barrier around `input` that pass `predicates`.
     pub(super) fn push_into_barrier(&mut self, input: RelationExpr, predicates: Vec<ScalarExpr>) -> RelationExpr {
         let is_single_scan = is_single_scan(&input);
-        let (pushed, remaining) = predicates.into_iter().partition(|predicate| match predicate {
+        let is_temporal = self.keeps_temporal_barriers && hides_rows_by_time(&input);
+        let (pushed, remaining): (_, Vec<_>) = predicates.into_iter().partition(|predicate| match predicate {
             _ if self.pushes_only_keys => self.is_key_equality(&input, predicate),
             _ if self.keeps_barriers && uses_mz_now(predicate) => false,
+            _ if is_temporal => {
+                let subject = Constraint::from_predicate(predicate).map_or(predicate, |(subject, _)| subject);
+                is_cheap_predicate(predicate) && subject.is_leakproof() && !uses_mz_now(predicate)
+            }
             _ => is_single_scan || is_cheap_predicate(predicate),
         });
         let plan = self.push_through_barrier(input, pushed, Self::push_predicates);
-        if self.keeps_barriers { plan.add_barrier() } else { plan }.filter(remaining)
+        let keeps_barrier = self.keeps_barriers || (is_temporal && !remaining.is_empty());
+        if keeps_barrier { plan.add_barrier() } else { plan }.filter(remaining)
     }
 
     /// Returns whether `predicate` equates a key column of `plan` with one or more constants.
@@ -163,6 +169,15 @@ impl Pushdown<'_> {
             }),
         }
     }
+}
+
+/// Returns whether the `input` of a barrier reads `mz_now()`, and the barrier is not that of a gate.
+fn hides_rows_by_time(input: &RelationExpr) -> bool {
+    let is_gate = matches!(input, RelationExpr::BinaryJoin { kind: JoinKind::Semi, right, .. }
+        if matches!(**right, RelationExpr::LocalGet { .. }));
+    let mut reads_clock = false;
+    input.visit(&mut |operator| reads_clock |= operator.list_scalars().into_iter().any(uses_mz_now));
+    reads_clock && !is_gate
 }
 
 /// Returns whether the work of `predicate` for one row is at most linear in the size of the statement and its constants.

@@ -52,6 +52,15 @@ pub fn optimize_dataflow(plan: RelationExpr, catalog: &Catalog) -> RelationExpr 
     run_passes(plan, catalog, true, |pushdown, plan| pushdown.push_predicates(plan, Vec::new()))
 }
 
+/// Like [`optimize_dataflow`], but keeps a `Barrier` between a temporal filter and the predicates that can be slow. In one
+/// filter they would be evaluated for rows that are not visible yet, and delay the progress of the subscription.
+pub fn optimize_subscription(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
+    run_passes(plan, catalog, true, |pushdown, plan| {
+        pushdown.keeps_temporal_barriers = true;
+        pushdown.push_predicates(plan, Vec::new())
+    })
+}
+
 /// Optimizes the rows of a view's `definition` that pass `comparisons` of its columns with constants. They are exactly
 /// rows of the whole view, and raise no error that it lacks.
 pub fn optimize_subset(definition: RelationExpr, comparisons: Vec<ScalarExpr>, catalog: &Catalog) -> RelationExpr {

@@ -30,6 +30,8 @@ pub(super) struct Pushdown<'a> {
     pub(super) keeps_barriers: bool,
     /// Whether only equalities of key columns with constants pass a `Barrier`.
     pub(super) pushes_only_keys: bool,
+    /// Whether a `Barrier` over a temporal filter remains if a predicate stays above it.
+    pub(super) keeps_temporal_barriers: bool,
 }
 
 /// Returns whether `expression` has a cast or a function of a column, which can tell `1.0` from `1.00`.
@@ -49,6 +51,7 @@ impl<'a> Pushdown<'a> {
             budget,
             keeps_barriers: false,
             pushes_only_keys: false,
+            keeps_temporal_barriers: false,
         }
     }
 

@@ -53,6 +53,12 @@ async fn a_slow_predicate_sees_no_hidden_row() {
             let sql = format!("INSERT INTO receipts VALUES (1); {query}");
             assert_eq!(fetch_result(&customer, &sql).await, Ok(vec!["0".into()]), "{query} over {definition}");
         }
+        for predicate in [format!("{trimmed} IS NULL"), format!("coalesce(length({trimmed}), 0) < mz_now()")] {
+            let subscribe = format!("SUBSCRIBE (SELECT id FROM own WHERE {predicate})");
+            let rows =
+                query_rows(&customer, &format!("BEGIN; DECLARE c CURSOR FOR {subscribe}; FETCH 1 c; ROLLBACK")).await;
+            assert!(rows[0].ends_with("|1|1"), "{rows:?} over {definition}");
+        }
         let plan = query_rows(&customer, "EXPLAIN SELECT memo FROM own WHERE id = 1").await.join("\n");
         assert!(plan.contains("public.invoices lookup by (id)"), "{plan}");
     }
