@@ -238,7 +238,8 @@ impl Session {
             let earlier_plan = self.resolve_plan(&prepared.with_variable_columns(), &earlier).map_err(convert_error)?;
             let earlier_plan = earlier_plan.get_row_source();
             let column_counts = earlier.list_column_counts(source.definitions.column_counts.keys().copied());
-            if earlier_plan.columns == source.columns {
+            let count_columns = |compiled: &Compiled| compiled.columns.as_ref().map(|columns| columns.len());
+            if count_columns(earlier_plan) == count_columns(source) {
                 return check_no_added_column(source, column_counts, current).map(|()| current.clone());
             }
             // A subscriber that resumes across `ADD COLUMN` needs the new column's values, which arrive as updates.

@@ -29,7 +29,7 @@ impl SubscribedQuery {
         Self { column_counts: catalog.list_column_counts(tables).collect(), parsed, context, compiled }
     }
 
-    /// Fails with 72000 if the statement has the same result columns in the later `catalog`, but uses an added column.
+    /// Fails with 72000 if the statement has as many result columns in the later `catalog`, but uses an added column.
     /// If `*` gives it further result columns instead, the subscription continues with the original ones.
     pub fn check_meaning(&self, catalog: &Arc<Catalog>) -> SqlResult<()> {
         if catalog.list_column_counts(self.column_counts.iter().map(|(id, _)| *id)).eq(self.column_counts.clone()) {
@@ -40,11 +40,11 @@ impl SubscribedQuery {
             Ok(compiled) => compiled,
             // These classes concern resources, interruptions and internal errors.
             Err(error) if matches!(&error.state.0[..2], b"53" | b"57" | b"XX") => return Err(error),
-            // The statement has no other meaning that a client could compare its rows with. A resume gets this error.
+            // The statement has no other meaning that a client could compare its rows with. A resume from such a time is refused.
             Err(_) => return Ok(()),
         };
         let (old, new) = (self.compiled.get_row_source(), compiled.get_row_source());
-        if old.columns != new.columns {
+        if old.columns.as_ref().map(|columns| columns.len()) != new.columns.as_ref().map(|columns| columns.len()) {
             return Ok(());
         }
         check_no_added_column(new, self.column_counts.iter().copied(), catalog)

@@ -103,3 +103,26 @@ async fn a_stale_read_sees_no_later_drop_system_row_or_view() {
         assert_eq!(query_error(&reader, sql).await.0, expected_state, "{sql}");
     }
 }
+
+#[tokio::test]
+async fn no_resume_starts_at_a_time_when_its_query_was_invalid() {
+    let schema = "CREATE TABLE sent (id int) WITH (RETAIN HISTORY FOR '1h'); INSERT INTO sent VALUES (4);
+        CREATE TABLE received (id int) WITH (RETAIN HISTORY FOR '1h'); INSERT INTO received VALUES (4)";
+    let (_cluster, client) = start_with_statements(&[schema]).await;
+    let between = commit_write(&client, "ALTER TABLE sent ADD bay text DEFAULT 'north'").await;
+    let after = commit_write(&client, "ALTER TABLE received ADD bay text; UPDATE received SET bay = 'north'").await;
+    let query = "SELECT count(*) FROM (TABLE sent INTERSECT TABLE received) delivered";
+    let resume = |position| format!("SUBSCRIBE ({query}) WITH (SNAPSHOT = false) AS OF {position} UP TO {}", after + 1);
+    assert_eq!(query_error(&client, &resume(between)).await.0, "72000");
+    assert!(query_rows(&client, &resume(after)).await.is_empty());
+}
+
+#[tokio::test]
+async fn a_new_key_of_a_natural_join_ends_its_subscription() {
+    let schema = "CREATE TABLE crates (id int); CREATE TABLE bays (bay text); INSERT INTO bays VALUES ('north')";
+    let (cluster, client) = start_with_statements(&[schema]).await;
+    query_rows(&client, "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE (SELECT * FROM crates NATURAL JOIN bays)").await;
+    // The result keeps its columns in another order, so a subscriber could not tell that a resume has other rows.
+    query_rows(&cluster.connect(0).await, "ALTER TABLE crates ADD bay text; INSERT INTO crates VALUES (4)").await;
+    assert_eq!(query_error(&client, "FETCH 1 changes").await.0, "72000");
+}
