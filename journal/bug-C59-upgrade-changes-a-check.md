@@ -13,6 +13,9 @@ excludes. The script expects the old meaning, so it still reports the error.
 **A related find.** The changelog says that 0efc66b refuses this release's fields, but its `restore` accepted a new backup: the catalog's reader ignores unknown
 fields, such as the times of added columns and of earlier restores. Backups now have format version 3, which 0efc66b refuses.
 
-**Cost.** Going back needs a backup by the old binary, as the changelog already said.
+0efc66b also started on this release's data directories. It checks no version there, so `identity.json` now renames a field that it requires, and has a version for
+later releases. The file changes only when the node joins a deployment of this release, so one node that is upgraded by mistake can go back.
 
-**Test.** `format_2::a_new_backup_has_a_version_that_the_release_of_format_2_refuses` (disk_format).
+**Cost.** Going back needs a backup by the old binary, as the changelog already said. The first start after the upgrade waits for space on a full disk.
+
+**Tests.** `format_2::a_directory_is_refused_by_releases_before_its_last_one` and `format_2::a_new_backup_has_a_version_that_the_release_of_format_2_refuses` (disk_format).

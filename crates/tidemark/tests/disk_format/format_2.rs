@@ -93,6 +93,25 @@ async fn a_new_backup_has_a_version_that_the_release_of_format_2_refuses() {
     assert!(manifest["format_version"].as_u64() > Some(2), "{manifest}");
 }
 
+#[test]
+fn a_directory_is_refused_by_releases_before_its_last_one() {
+    let cluster = TestCluster::start_in(extract_archive_directory(ARCHIVE, "data"), &TOPOLOGY);
+    let mut record = serde_json::Map::new();
+    for node in cluster.list_nodes() {
+        record = serde_json::from_slice(&std::fs::read(node.data_dir.join("identity.json")).unwrap()).unwrap();
+        assert!(!record.contains_key("deployment"), "the release of format 2 would start {}", node.name);
+    }
+    record.remove("checksum");
+    record["version"] = (record["version"].as_u64().unwrap() + 1).into();
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("identity.json"), serde_json::to_vec(&record).unwrap()).unwrap();
+    let (address, _socket) = crate::common::reserve_address();
+    let mut command = std::process::Command::new(crate::common::get_binary_path());
+    command.args(["node", "--role=compute", "--name=later", "--listen=127.0.0.1:0", "--http-listen=127.0.0.1:0"]);
+    let output = command.args(["--coordinators", &address, "--data-dir"]).arg(directory.path()).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("a later release has used"), "{output:?}");
+}
+
 /// Only a new `MIN_PROTOCOL_VERSION` makes the coordinators record an upgrade.
 #[test]
 fn a_release_that_changes_results_shares_no_protocol_version_with_its_predecessor() {

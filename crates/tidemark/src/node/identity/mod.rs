@@ -33,9 +33,17 @@ const PEER_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 const REPLICA_DIRECTORIES: [&str; 2] = ["logs", "coordinator"];
 
+/// A reader of the coordinators' state ignores unknown fields, so a release that adds one needs a new version.
+const DIRECTORY_VERSION: u32 = 1;
+
 /// The contents of `identity.json`.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct IdentityRecord {
+    /// The [`DIRECTORY_VERSION`] of the last build that has joined a deployment with this directory.
+    #[serde(default)]
+    version: u32,
+    /// Builds of version 0 check no version. They refuse a file without their name for this field.
+    #[serde(rename = "deployment_identity", alias = "deployment")]
     deployment: DeploymentIdentity,
     role: Role,
     name: String,
@@ -73,6 +81,11 @@ impl DirectoryIdentity {
     /// Reads the identity of `directory`. It fails if the directory has the replicas of a node other than `name`.
     pub fn read(directory: &Path, role: Role, name: &str) -> anyhow::Result<Self> {
         let record = read_record(directory)?;
+        ensure!(
+            record.as_ref().is_none_or(|record| record.version <= DIRECTORY_VERSION),
+            "a later release has used the data directory {}; run that release, or restore a backup of this one",
+            directory.display()
+        );
         let has_entries = |child: &str| {
             tidemark_runtime::fs::list_directory(directory.join(child)).is_ok_and(|paths| !paths.is_empty())
         };
@@ -115,6 +128,7 @@ impl DirectoryIdentity {
     /// Writes only a change, so that a node can restart on a full disk.
     async fn store_record(&mut self, deployment: DeploymentIdentity, is_established: bool) -> anyhow::Result<()> {
         let record = IdentityRecord {
+            version: DIRECTORY_VERSION,
             deployment,
             role: self.role,
             name: self.name.clone(),
