@@ -20,12 +20,8 @@ use crate::regressions::{REGRESSIONS, Regression};
 const SPARE_WORKER_COUNT: usize = 60;
 /// Such a deployment costs several times the CPU time of a small one.
 const RELAY_PROBABILITY: f64 = 0.03;
-/// Little more than the 8 MiB that logs leave free. No history file is written to such a disk.
-const LOG_ONLY_DISK_BYTES: u64 = 12 << 20;
-/// Under this quota, history files leave 16 MiB free.
-const SMALL_QUOTA_BYTES: u64 = 16 << 20;
-/// Little more than that, so that logs and archives compete for the rest.
-const SMALL_DISK_BYTES: u64 = 26 << 20;
+/// Twice the 8 MiB that logs leave free, so that they compete with the history of a run for the rest.
+const SMALL_DISK_BYTES: u64 = 16 << 20;
 
 /// Each role with a flag and its unusual values.
 const FLAG_CHOICES: &[(&str, &str, &[&str])] = &[
@@ -118,13 +114,13 @@ impl Scenario {
             frontend_count: choose_value(&[2, 2, 3]),
             serving_count: choose_value(&[0, 0, 0, 1, 2, 4]),
         };
-        let mut environment = Config {
+        let environment = Config {
             network_delay: build_stalls(choose_value(&[(0.0, 0), (0.3, 1), (1.0, 3), (0.02, 20)])),
             window_bytes: choose_value(&[16 << 10, 1 << 20]),
             sync_delay: build_stalls(choose_value(&[(0.0, 0), (1.0, 1), (1.0, 10), (0.02, 100)])),
             task_delay: build_stalls(choose_value(&[(0.0, 0), (0.02, 1), (0.001, 30)])),
             // On a small disk, logs keep few entries, so a replica that was away needs a checkpoint.
-            free_disk_bytes: choose_value(&[LOG_ONLY_DISK_BYTES, 1 << 30]),
+            free_disk_bytes: choose_value(&[SMALL_DISK_BYTES, 1 << 30]),
         };
         let flags = FLAG_CHOICES.iter().filter(|_| rand::random_bool(0.25));
         let mut node_flags: Vec<_> =
@@ -136,7 +132,6 @@ impl Scenario {
         let ticks_ms: &[u64] = &[4, 10, 10, 25, 25, 25, 50, 50];
         node_flags.push(("coordinator", format!("--tick={}ms", choose_value(ticks_ms))));
         let exceeds_history_budget = rand::random_bool(0.2);
-        let needs_archives = exceeds_history_budget || has_fault([FaultKind::Replacement, FaultKind::Restore]);
         // These faults wait for a subscription that follows a serving copy, so they need all sessions.
         let needs_all_sessions = has_fault([FaultKind::KillOtherServingWorkers, FaultKind::KillAllServingWorkers]);
         let loads = [(0.1, 5), (0.25, 20), (0.25, 50), (0.5, 50), (1.0, 200)];
@@ -151,12 +146,6 @@ impl Scenario {
             ..defaults.workload
         };
         let has_repartitioning = rand::random_bool(0.3);
-        // Without disk space for archives, writes above the budget, drains and repartitionings wait, and a restore fails.
-        if (needs_archives || has_repartitioning) && environment.free_disk_bytes == LOG_ONLY_DISK_BYTES {
-            environment.free_disk_bytes = SMALL_DISK_BYTES;
-            node_flags
-                .extend(["ingest", "compute"].map(|role| (role, format!("--history-quota-bytes={SMALL_QUOTA_BYTES}"))));
-        }
         let schedule = if has_repartitioning { add_repartitioning(defaults.schedule) } else { defaults.schedule };
         Self { environment, topology, node_flags, exceeds_history_budget, workload, schedule }
     }

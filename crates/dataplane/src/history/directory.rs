@@ -24,6 +24,12 @@ const CORRUPT_FILE_NAME: &str = "history.corrupt";
 const VERIFICATION_INTERVAL: Duration = Duration::from_hours(24);
 /// The pause after each block of a verification, which limits it to 25 MB/s for blocks of changes.
 const VERIFICATION_PAUSE: Duration = Duration::from_millis(10);
+/// With less free space, logs count the disk as full.
+const MIN_SEGMENT_RESERVE_BYTES: u64 = 8 << 20;
+/// Several segments of full size.
+const MAX_SEGMENT_RESERVE_BYTES: u64 = 256 << 20;
+/// Segments shrink with the free space, so between these bounds history may take a quarter of it.
+const SEGMENT_RESERVE_FACTOR: u64 = 3;
 
 #[derive(Default)]
 struct DirectoryState {
@@ -45,7 +51,7 @@ pub struct HistoryDirectory {
     path: PathBuf,
     is_durable: bool,
     quota_bytes: u64,
-    /// The free space of the file system that no file may use.
+    /// The free space that the checkpoints of logs need.
     reserve_bytes: AtomicU64,
     state: Mutex<DirectoryState>,
 }
@@ -117,18 +123,29 @@ impl HistoryDirectory {
         .await
     }
 
-    /// Returns whether writing `added_bytes` would leave less than the free bytes that logs need.
-    pub(super) fn lacks_space(&self, added_bytes: u64) -> bool {
-        let required_bytes = self.reserve_bytes.load(Ordering::Relaxed) + added_bytes;
-        fs::measure_free_bytes(&self.path).is_some_and(|free_bytes| free_bytes < required_bytes)
+    /// Returns whether writing a file of `byte_count` would leave less than the free bytes that logs need.
+    pub(super) fn lacks_space(&self, byte_count: u64) -> bool {
+        self.find_exceeded_reserve(byte_count, byte_count).is_some()
+    }
+
+    /// Returns the free bytes that logs need, if a file that grows by `added_bytes` to `file_bytes` would leave fewer.
+    fn find_exceeded_reserve(&self, file_bytes: u64, added_bytes: u64) -> Option<u64> {
+        let remaining_bytes = fs::measure_free_bytes(&self.path)?.saturating_sub(added_bytes);
+        let add_checkpoints = |byte_count: u64| byte_count.saturating_add(self.reserve_bytes.load(Ordering::Relaxed));
+        let max_segment_bytes = self.quota_bytes.clamp(2 * MIN_SEGMENT_RESERVE_BYTES, MAX_SEGMENT_RESERVE_BYTES);
+        if remaining_bytes >= add_checkpoints(max_segment_bytes) {
+            return None;
+        }
+        let stored_bytes: u64 = self.state.lock().partitions.values().map(|files| files.count_bytes()).sum();
+        let segment_bytes = MIN_SEGMENT_RESERVE_BYTES + SEGMENT_RESERVE_FACTOR * (stored_bytes + file_bytes);
+        Some(add_checkpoints(segment_bytes.min(max_segment_bytes))).filter(|reserve| remaining_bytes < *reserve)
     }
 
     fn check_space(&self, file_bytes: u64, added_bytes: u64, is_unconsolidated: bool) -> io::Result<()> {
-        let reserve_bytes = self.reserve_bytes.load(Ordering::Relaxed);
         // A larger snapshot would be written again whenever a few changes had followed it.
         let cause = if file_bytes > self.quota_bytes / if is_unconsolidated { 1 } else { 2 } {
             format!("one file exceeds half of --history-quota-bytes={}", self.quota_bytes)
-        } else if self.lacks_space(added_bytes) {
+        } else if let Some(reserve_bytes) = self.find_exceeded_reserve(file_bytes, added_bytes) {
             format!("the disk of {} has less than the {reserve_bytes} free bytes that logs need", self.path.display())
         } else {
             return Ok(());

@@ -22,9 +22,6 @@ const PIN_DELAY_MS: u64 = 5_000;
 const INDEX_BUILD_ENTRY_COUNT: usize = 4096;
 /// Besides the checkpoint that it has, a log needs space for a second one, for as much log again, and for segments.
 const LOG_RESERVE_FACTOR: u64 = 3;
-/// Segments shrink with the disk, so their part of the reserve follows the quota within these bounds.
-const MIN_SEGMENT_RESERVE_BYTES: u64 = 16 << 20;
-const MAX_SEGMENT_RESERVE_BYTES: u64 = 256 << 20;
 
 /// Runs until it is dropped. It belongs on the foreground of the pool, because it takes the locks of lookups.
 pub(super) async fn maintain_replicas(host: Arc<HostState>) {
@@ -146,8 +143,7 @@ impl Maintenance {
         metrics::gauge!("tidemark_live_bytes").set(live_bytes as f64);
         metrics::gauge!("tidemark_history_budget_bytes").set(usage.budget_bytes as f64);
         metrics::gauge!("tidemark_history_bytes").set((usage.changelog_bytes + usage.version_bytes) as f64);
-        let segment_bytes = host.history.get_quota_bytes().clamp(MIN_SEGMENT_RESERVE_BYTES, MAX_SEGMENT_RESERVE_BYTES);
-        host.history.set_reserve_bytes(LOG_RESERVE_FACTOR * live_bytes as u64 + segment_bytes);
+        host.history.set_reserve_bytes(LOG_RESERVE_FACTOR * live_bytes as u64);
         self.usage = usage;
     }
 

@@ -24,7 +24,7 @@ use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Diff, RowBatch, RowBatchBuilder, SqlError, Timestamp, UpdateBatch};
 use tidemark_runtime::pool::{self, Admission, Priority};
 use tidemark_store::{Scan, Selection};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use super::server::StreamTask;
 use super::transformation::Transformation;
@@ -35,6 +35,9 @@ use crate::peek::wait_with_reports;
 const GATHER_DELAY: Duration = Duration::from_millis(10);
 /// The scan of a partition with fewer rows costs less than that delay.
 const MIN_SHARED_ROW_COUNT: usize = 30_000;
+/// The total size of the partitions that a connection scans without admission. Each scan can buffer a copy of its
+/// partition, and a worker that starts opens one for every view and partition.
+const SMALL_SCAN_BUDGET_BYTES: usize = 16 << 20;
 /// The index entries that a scan reads under one acquisition of the lock.
 const CHUNK_ENTRY_COUNT: usize = 512;
 
@@ -57,12 +60,20 @@ struct Member {
 type ScanKey = (usize, Timestamp);
 
 /// The snapshots of one connection.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct SnapshotQueue {
+    small_scan_budget: Arc<Semaphore>,
     /// The streams that wait for a shared scan.
     groups: Arc<Mutex<HashMap<ScanKey, Vec<Member>>>>,
     /// Each unfinished snapshot holds a reference.
     heartbeat: Arc<Mutex<Weak<()>>>,
+}
+
+impl Default for SnapshotQueue {
+    fn default() -> Self {
+        let small_scan_budget = Arc::new(Semaphore::new(SMALL_SCAN_BUDGET_BYTES));
+        Self { small_scan_budget, groups: Arc::default(), heartbeat: Arc::default() }
+    }
 }
 
 impl SnapshotQueue {
@@ -98,7 +109,7 @@ impl SnapshotQueue {
         let member = Member { task, contents, reply };
         if let Some(scan) = start_index_scan(&member.task, as_of) {
             send_scan(vec![member], scan, as_of).await;
-        } else if member.task.replica.store.get_stats().row_count < MIN_SHARED_ROW_COUNT {
+        } else if let Some(_permit) = self.try_admit_small_scan(&member.task) {
             serve_members(vec![member], as_of, None).await;
         } else if member.task.stream.mfp.as_deref().is_some_and(has_builtin) {
             let admission = member.task.host.snapshot_admissions.wait_for_admission().await;
@@ -107,6 +118,12 @@ impl SnapshotQueue {
             self.add_member(member, as_of);
         }
         result.await.unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    fn try_admit_small_scan(&self, task: &StreamTask) -> Option<SemaphorePermit<'_>> {
+        let stats = task.replica.store.get_stats();
+        let byte_count = u32::try_from(stats.live_bytes).ok().filter(|_| stats.row_count < MIN_SHARED_ROW_COUNT)?;
+        self.small_scan_budget.try_acquire_many(byte_count).ok()
     }
 
     /// Sends empty messages on the connection of `task` until the result is dropped. A client leaves a silent worker, and

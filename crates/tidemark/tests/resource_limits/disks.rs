@@ -32,8 +32,12 @@ fn enter_mount_namespace() -> bool {
 
 /// Starts a cluster in which the logs of `ingest-0` are on a file system of `size_mib`. Returns that directory too.
 async fn start_with_small_disk(size_mib: u64, flags: &[&str]) -> (TestCluster, Client, PathBuf) {
+    start_with_mount("ingest-0/logs", size_mib, flags).await
+}
+
+async fn start_with_mount(path: &str, size_mib: u64, flags: &[&str]) -> (TestCluster, Client, PathBuf) {
     let directory = tempfile::tempdir().unwrap();
-    let mount_point = directory.path().join("ingest-0/logs");
+    let mount_point = directory.path().join(path);
     std::fs::create_dir_all(&mount_point).unwrap();
     let options = format!("size={size_mib}m");
     assert!(
@@ -122,4 +126,17 @@ async fn a_replica_on_a_full_disk_deletes_the_segments_below_its_checkpoint() {
         wait_until_stored(&client, &mount_point, "after the disk was full").await;
         unmount_disk(&mount_point);
     }
+}
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
+async fn a_small_archive_is_written_to_a_small_disk() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let (_cluster, client, mount_point) = start_with_mount("ingest-0", 24, &["--ingest-workers=1"]).await;
+    query_rows(&client, "ALTER TABLE pages SET (RETAIN HISTORY FOR '1h')").await;
+    replace_row(&client, "'retained'").await;
+    crate::common::wait_until_rows(&client, "SELECT file_bytes > 0 FROM tidemark.archives", &["t"]).await;
+    unmount_disk(&mount_point);
 }

@@ -10,13 +10,10 @@ use crate::{build_flags, restart_node};
 const INSERT: &str = "INSERT INTO parcels SELECT id, id % 1000, repeat('a', 1000) FROM generate_series(1, 40000) id";
 const VIEW_COUNT: usize = 36;
 
-async fn create_table(cluster: &TestCluster) -> Client {
+async fn create_table(cluster: &TestCluster, partition_count: usize) -> Client {
     let client = cluster.connect(0).await;
-    query_rows(
-        &client,
-        "CREATE TABLE parcels (id int PRIMARY KEY, route int, address text) PARTITION BY HASH (id) PARTITIONS 4",
-    )
-    .await;
+    let table = "parcels (id int PRIMARY KEY, route int, address text)";
+    query_rows(&client, &format!("CREATE TABLE {table} PARTITION BY HASH (id) PARTITIONS {partition_count}")).await;
     client
 }
 
@@ -38,7 +35,7 @@ async fn wait_for_totals(client: &Client, expected: &[&str]) {
 async fn a_restart_holds_the_snapshots_of_a_few_views_at_a_time() {
     // Without a lookback all views restart at one time, as older ones do, and so share their scans.
     let cluster = TestCluster::start(&build_flags(&["--ingest-workers=1", "--set=compute.rebuild-lookback=0ms"]));
-    let client = create_table(&cluster).await;
+    let client = create_table(&cluster, 4).await;
     query_rows(&client, INSERT).await;
     create_views(&client).await;
     // These overflow the budget with the table's rows, and must not keep a slot from the views that they read.
@@ -61,11 +58,22 @@ async fn a_restart_holds_the_snapshots_of_a_few_views_at_a_time() {
 #[tokio::test]
 async fn a_bulk_write_is_copied_for_a_few_views_at_a_time() {
     let cluster = TestCluster::start_small();
-    let client = create_table(&cluster).await;
+    let client = create_table(&cluster, 4).await;
     create_views(&client).await;
     wait_for_totals(&client, &[]).await;
     query_rows(&client, INSERT).await;
     wait_for_totals(&client, &["39960"]).await;
     assert_peak_below(&cluster, "ingest-0", 1100);
     assert_peak_below(&cluster, "compute-0", 900);
+}
+
+#[tokio::test]
+async fn a_restart_scans_few_of_many_small_partitions_at_a_time() {
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=1", "--set=compute.rebuild-lookback=0ms"]));
+    let client = create_table(&cluster, 32).await;
+    query_rows(&client, INSERT).await;
+    create_views(&client).await;
+    restart_node(&cluster, "compute-0").await;
+    wait_for_totals(&client, &["39960"]).await;
+    assert_peak_below(&cluster, "ingest-0", 1);
 }
