@@ -1,12 +1,17 @@
 # C40: one start of a clone's ingest worker stops the original's frontends
 
-**Open. Found by** the tester of operators' procedures.
+**Found by** the tester of operators' procedures.
 
-**How it shows.** The worker is started with the original's `--coordinators`. All frontends exit with "the coordinators have lost cuts"
-until the original's worker of that name restarts.
+**How it showed.** The worker was started with the original's `--coordinators`. All frontends exited with "the coordinators have lost cuts"
+until the original's worker of that name restarted.
 
-**Cause,** by reading. `RecordLostCut` stores the report by name, although another process of that node is up and follows this history.
+**Cause.** The leader stored the report by name, although another process of that node was up and followed this history.
 
-**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
+**Fix.** The leader refuses the report of an unregistered process while the registered one is up and has reported to this leader. That one has
+checked its own directory against this history, so the sender has another directory. The sender still exits.
 
-**Test.** An expected failure in `tests/known_issues`: `clone_worker_stops_original_frontends.py`.
+**Rejected.** The status alone: coordinators on old copies list every node as up, and would ignore the real evidence.
+
+**Cost.** One field of a message. If the original's worker is down at that moment, the report counts, because a rollback looks the same.
+
+**Test.** `a_worker_of_a_clone_does_not_stop_the_frontends_of_the_original` in `fencing`.

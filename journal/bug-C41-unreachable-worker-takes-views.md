@@ -1,11 +1,16 @@
 # C41: a compute worker with a wrong `--advertise` is ready and takes views
 
-**Open. Found by** the tester of operators' procedures.
+**Found by** the tester of operators' procedures.
 
-**How it shows.** Rebalancing moves unreplicated views to it, and their reads wait. No metric shows it.
+**How it showed.** Rebalancing moved unreplicated views to it, and their reads waited. No metric showed it.
 
-**Cause,** by reading. The worker dials out, so it hydrates and reports. Nothing dials its address before it takes over.
+**Cause.** The worker dials out, so it hydrated and reported. Nothing dialed its address before it took over.
 
-**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
+**Fix.** A worker of any role with a new address registers only once the coordinator leader has dialed it. Until then it is unready and logs why.
 
-**Test.** An expected failure in `tests/known_issues`: `unreachable_worker_takes_views.py`.
+**Rejected.** A worker that dials itself does not notice a firewall. Exiting would turn a short partition into a dead node.
+
+**Cost.** One request and one handshake before a registration. An address that leads to another node of the deployment passes, and a firewall that
+admits only the coordinators is K20.
+
+**Test.** `a_worker_joins_only_once_its_address_is_reachable` in `fencing`.

@@ -1,11 +1,21 @@
 # K19: a repartitioning, a drain and a restore do not finish on a nearly full disk
 
-**Open. Found by** a review of weakened tests; a tester's script confirmed it.
+**Found by** a review of weakened tests; a tester's script confirmed it. With free space derived from the files, simulator seed 70 showed a fourth
+form: a rebuilt view could not store its replayed history, so a subscriber lost its position.
 
-**How it shows.** The first two wait without end. The restore fails, and statements give 55000 until it is run again with more space.
+**How it showed.** With 40 MiB free and 1 MiB of data, the first two waited without end, and the restore failed and left 55000.
 
-**Cause,** by reading. Each waits for an archive, and no archive is written below the reserve of free space.
+**Cause.** Each waits for an archive, and no history file of any size was written with less than 256 MiB free. That reserve is for log segments, although
+segments shrink with the free space.
 
-**Tried.** No code yet. Finishing without the archive would lose retained history, so the wait should stay, and name its reason.
+**Fix.** Below 256 MiB, history may take a quarter of the space beyond the logs' checkpoints and their minimum of 8 MiB.
 
-**Test.** An expected failure in `tests/known_issues`: `k19_nearly_full_disk.py`.
+**Wrong guess.** That the wait was right and only needed a message, and that the simulator needed a larger small disk with a small quota. That passed
+619 of 620 seeds. The one failure showed that the rule refused files of a few KiB.
+
+**What no fix can do.** The script's fourth part retains 75 MB of changes on 40 MiB. Those writes stop, as the fix of K4 intends.
+
+**Cost.** On a disk with less than 256 MiB free, logs have up to a quarter less space.
+
+**Tests.** `a_small_archive_is_written_to_a_small_disk` in `resource_limits`. Half of the simulator's seeds have disks of 16 MiB, now also
+with drains, restores, repartitioning and an exceeded budget.

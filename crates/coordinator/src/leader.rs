@@ -325,6 +325,10 @@ impl Leader {
         draft.push_changes(placement::remove_drained_nodes(draft.get_metadata(), &health));
     }
 
+    pub(crate) fn get_monitor(&self) -> &NodeMonitor {
+        &self.monitor
+    }
+
     pub(crate) fn get_loads(&self) -> &ViewLoads {
         &self.loads
     }

@@ -52,6 +52,11 @@ impl NodeMonitor {
         is_new
     }
 
+    /// Returns whether the registered process of `node` has followed this leader, and is still up.
+    pub(crate) fn is_following(&self, node: &NodeDescriptor) -> bool {
+        node.status == NodeStatus::Up && self.nodes.get(&node.id).is_some_and(NodeRecord::has_reported)
+    }
+
     pub(crate) fn is_current_incarnation(&self, node: NodeId, incarnation: u64) -> bool {
         self.nodes.get(&node).is_some_and(|record| record.sequence.0 == incarnation)
     }

@@ -299,7 +299,19 @@ impl LeaderTerm {
                 self.change_metadata(request_id, ChangeRequest::Drain(name)).await
             }
             ControlRequest::AdvanceTimeline(timestamp) => self.advance_timeline(timestamp).await,
-            ControlRequest::ReportLostCut { request_id, name, seen } => {
+            ControlRequest::ProbeAddress(address) => {
+                let result =
+                    self.coordinator.network.connect::<(), ()>(&address, tidemark_runtime::Service::Health).await;
+                Some(ControlResponse::Probed(result.map(drop).map_err(|error| error.to_string())))
+            }
+            ControlRequest::ReportLostCut { request_id, name, seen, is_registered } => {
+                // If the registered process accepts this history, the sender has another directory, such as a clone's.
+                let node = state.read().metadata.find_node(&name).cloned();
+                if !is_registered && node.is_some_and(|node| self.leader.lock().get_monitor().is_following(&node)) {
+                    let message = format!("a second process of \"{name}\" has seen the cut {seen} of another history");
+                    tracing::warn!("{message}");
+                    return Some(ControlResponse::Changed(Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message))));
+                }
                 self.change_metadata(request_id, ChangeRequest::RecordLostCut { name, seen }).await
             }
             ControlRequest::Commit(decision) => self.commit_transaction(decision).await,

@@ -217,6 +217,8 @@ pub enum ControlRequest {
         name: String,
         /// The timestamp of the cut.
         seen: Timestamp,
+        /// Whether the sender is the registered process of `name`.
+        is_registered: bool,
     },
     /// Commits a transaction that spans logs.
     Commit(CommitDecision),
@@ -234,6 +236,8 @@ pub enum ControlRequest {
     AdvanceTimeline(Timestamp),
     /// Returns what the workers have reported of each view.
     FetchViewStatistics,
+    /// Asks the leader to dial this node address.
+    ProbeAddress(String),
 }
 
 /// The answer to a [`ControlRequest`].
@@ -258,6 +262,8 @@ pub enum ControlResponse {
         /// Whether an earlier copy may have been applied, and its result discarded.
         is_forgotten: bool,
     },
+    /// Whether a node has answered at the probed address.
+    Probed(Result<(), String>),
 }
 
 /// The leader's view of a deployment.

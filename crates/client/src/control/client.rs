@@ -347,6 +347,20 @@ impl ControlClient {
         }
     }
 
+    /// Waits until the leader can dial `address`. A worker that others cannot reach would take views and logs out of service.
+    pub async fn wait_until_reachable(&self, address: &str) {
+        loop {
+            let error = match self.call_leader(&ControlRequest::ProbeAddress(address.into())).await {
+                Ok(ControlResponse::Probed(Ok(()))) => return,
+                Ok(ControlResponse::Probed(Err(error))) => error,
+                Ok(response) => build_protocol_error(&response).to_string(),
+                Err(error) => error.to_string(),
+            };
+            tracing::warn!(error, "the coordinator leader cannot reach this node at {address}; check --advertise");
+            tokio::time::sleep(CALL_TIMEOUT).await;
+        }
+    }
+
     async fn call_leader(&self, request: &ControlRequest) -> Result<ControlResponse, RpcError> {
         Ok(self.call_leader_counting_copies(request).await?.0)
     }

@@ -234,7 +234,8 @@ fn control_messages_keep_their_bytes() {
         ControlRequest::Describe,
         ControlRequest::FetchViewStatistics,
         ControlRequest::AdvanceTimeline(1),
-        ControlRequest::ReportLostCut { request_id, name: "n".into(), seen: 2 },
+        ControlRequest::ReportLostCut { request_id, name: "n".into(), seen: 2, is_registered: true },
+        ControlRequest::ProbeAddress("a".into()),
     ];
     let nodes = vec![NodeDescription {
         id: NODE,
@@ -260,6 +261,7 @@ fn control_messages_keep_their_bytes() {
         ControlResponse::Commit(CommitOutcome::Unknown),
         ControlResponse::Commit(CommitOutcome::Refused(1)),
         ControlResponse::Expired { last_cut: 2, is_forgotten: true },
+        ControlResponse::Probed(Err("e".into())),
         ControlResponse::Cuts(cuts),
         ControlResponse::Cuts(CutHistory::Compacted { through: 2 }),
         ControlResponse::ViewStatistics([(COLLECTION, build_statistics())].into()),

@@ -16,7 +16,13 @@ use tokio::sync::watch;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// If `error` is [`LostCuts`], tells the coordinators at `addresses` that it stops the worker `name`.
-pub async fn report_if_lost_cuts(error: &anyhow::Error, name: &str, network: &Network, addresses: &[String]) {
+pub async fn report_if_lost_cuts(
+    error: &anyhow::Error,
+    name: &str,
+    is_registered: bool,
+    network: &Network,
+    addresses: &[String],
+) {
     let Some(&LostCuts { seen }) = error.downcast_ref() else { return };
     // The report would turn the wrong answers of the planted bug into an outage.
     if planted::is_active("stale-disk-vote") {
@@ -29,7 +35,10 @@ pub async fn report_if_lost_cuts(error: &anyhow::Error, name: &str, network: &Ne
         let mut created_at = 0;
         loop {
             let request_id = RequestId::new(rand::random(), created_at);
-            match client.call((None, ControlRequest::ReportLostCut { request_id, name: name.into(), seen })).await {
+            match client
+                .call((None, ControlRequest::ReportLostCut { request_id, name: name.into(), seen, is_registered }))
+                .await
+            {
                 Ok(ControlResponse::Expired { last_cut, .. }) => created_at = get_closed_timestamp(last_cut),
                 _ => break,
             }

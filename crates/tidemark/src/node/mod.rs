@@ -10,6 +10,7 @@ mod standby;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -193,8 +194,10 @@ impl BoundNode {
             ControlClient::start_unregistered(&self.network, addresses, lineage_file::read_lineage(&data_dir)?)?;
         let network = self.network.clone();
         tidemark_runtime::spawn(lost_cuts::share_epochs(network.clone(), role, control.watch_lineage()));
+        let is_registered = AtomicBool::new(false);
         let run_until_superseded = async {
             let context = self.register_process(control.clone(), identity, coordinator_index).await?;
+            is_registered.store(true, Ordering::Relaxed);
             let is_fenced = !tidemark_repr::planted::is_active("unchecked-incarnation");
             let registered = context.control.clone();
             let result = tokio::select! {
@@ -220,7 +223,8 @@ impl BoundNode {
         if role == Role::Ingest
             && let Err(error) = &result
         {
-            lost_cuts::report_if_lost_cuts(error, &name, &network, control.get_coordinator_addresses()).await;
+            let (is_registered, addresses) = (is_registered.into_inner(), control.get_coordinator_addresses());
+            lost_cuts::report_if_lost_cuts(error, &name, is_registered, &network, addresses).await;
         }
         result
     }
@@ -252,6 +256,11 @@ impl BoundNode {
         );
         if let Err(error) = files::write_json(&get_deployment_path(&options.data_dir), &deployment) {
             tracing::warn!("{error:#}");
+        }
+        let has_new_address =
+            metadata.find_node(&options.name).is_none_or(|node| node.address != network.get_address());
+        if options.role.is_worker() && has_new_address {
+            control.wait_until_reachable(network.get_address()).await;
         }
         let registration = Registration {
             name: options.name.clone(),

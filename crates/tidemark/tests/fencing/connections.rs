@@ -70,3 +70,16 @@ async fn a_host_is_reached_at_its_second_address() {
     deployment.start_process("frontend-1", &[]).await;
     insert_and_check_items(&deployment.connect("frontend-1").await, 21).await;
 }
+
+#[tokio::test]
+async fn a_worker_joins_only_once_its_address_is_reachable() {
+    let mut deployment = Deployment::start(1, 1).await;
+    let forwarder = crate::proxy::Proxy::start().await;
+    forwarder.refuse_connections();
+    deployment.start_process("compute-1", &["--advertise", &forwarder.address]).await;
+    deployment.wait_for_log_line("compute-1", "check --advertise").await;
+    let client = deployment.connect("frontend-0").await;
+    assert_eq!(query_rows(&client, "SELECT name FROM tidemark.nodes WHERE role = 'compute'").await, ["compute-0"]);
+    forwarder.set_target(&deployment.get_proxy("compute-1").get_target());
+    deployment.wait_until_ready("compute-1").await;
+}

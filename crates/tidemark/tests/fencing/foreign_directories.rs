@@ -138,3 +138,22 @@ async fn a_backup_of_a_clone_reads_no_worker_of_the_original() {
     let output = clone.run_tool("coordinator-0", &["backup", "late"]).await;
     assert!(String::from_utf8_lossy(&output.stdout).contains("Backed up 20 rows"), "{output:?}");
 }
+
+#[tokio::test]
+async fn a_worker_of_a_clone_does_not_stop_the_frontends_of_the_original() {
+    let mut original = Deployment::start(1, 1).await;
+    let mut clone = Deployment::create(1, 1).await;
+    original.kill_processes("").await;
+    for name in original.list_nodes("") {
+        clone.replace_directory(&name, &original.get_path(&name));
+    }
+    for deployment in [&mut clone, &mut original] {
+        deployment.start_nodes("").await;
+        insert_and_check_items(&deployment.connect("frontend-0").await, 21).await;
+    }
+    clone.kill_processes("").await;
+    original.replace_directory("ingest-0.clone", &clone.get_path("ingest-0"));
+    original.start_process("ingest-0.clone", &[]).await;
+    original.wait_for_failure("ingest-0.clone", "lost cuts").await;
+    insert_and_check_items(&original.connect("frontend-0").await, 22).await;
+}
