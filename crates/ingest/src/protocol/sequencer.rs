@@ -265,7 +265,9 @@ impl<Responder> Sequencer<Responder> {
             // Writes that the transaction has seen still look pending.
             return Verdict::Wait;
         }
-        if self.reservations.is_blocked(request, tables) && !self.pending.has_transaction(submission.id) {
+        if !self.pending.has_transaction(submission.id)
+            && self.reservations.delay_request(request, state.get_timestamp(), tables)
+        {
             // Its prepares in other logs would block the holder. The client aborts them, and retries with a new identifier.
             return if submission.kind == SubmissionKind::Commit {
                 Verdict::Wait

@@ -152,3 +152,32 @@ async fn a_statement_that_keeps_failing_lets_the_feed_commit() {
     }
     assert_eq!(query_integer(&client, "SELECT count(*) FROM totals").await, 0);
 }
+
+#[tokio::test]
+async fn overlapping_reservations_of_failing_blocks_let_the_feed_commit() {
+    let cluster = TestCluster::start_small();
+    let feed = cluster.connect(0).await;
+    query_rows(&feed, &format_leases("PARTITION BY HASH (id) PARTITIONS 2")).await;
+    query_rows(&feed, "CREATE TABLE totals (total bigint); SET statement_timeout = '15s'").await;
+    let (is_finished, attempt_count) = (Cell::new(false), Cell::new(0));
+    let retry_block = async |index: u64| {
+        let client = cluster.connect(0).await;
+        while !is_finished.get() {
+            query_rows(&client, "BEGIN; SELECT count(*) FROM leases WHERE mz_now() < expires_at").await;
+            tokio::time::sleep(std::time::Duration::from_millis(400 + 23 * index)).await;
+            if let Err(error) = client.batch_execute("INSERT INTO totals VALUES (1); COMMIT").await {
+                assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+            }
+            attempt_count.set(attempt_count.get() + 1);
+        }
+    };
+    let run_feed = async {
+        wait_until(async || (attempt_count.get() > 80).then_some(()).ok_or("too few attempts".into())).await;
+        for number in 0..15 {
+            query_rows(&feed, &format_feed(number)).await;
+        }
+        is_finished.set(true);
+    };
+    tokio::join!(run_feed, join_all((0..20).map(retry_block)));
+    assert_eq!(query_integer(&feed, "SELECT count(*) FROM leases WHERE id >= 100000").await, 30);
+}
