@@ -19,6 +19,8 @@ pub struct UsedDefinitions {
     pub reads_schemas: bool,
     /// Whether it reads a system relation that any DDL can change.
     pub reads_all_objects: bool,
+    /// Whether its own text has a `NATURAL JOIN`, for which an added column can become a key.
+    pub has_natural_join: bool,
 }
 
 impl Table {

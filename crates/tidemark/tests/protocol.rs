@@ -357,3 +357,30 @@ async fn named_statements_do_not_split_the_queries_of_a_pipeline() {
     assert_eq!(run_pipeline(&failing), ["E C22012"]);
     assert_eq!(run_pipeline(&[("first", "EXECUTE second"), ("first", "EXECUTE third")]), ["1", "E C26000"]);
 }
+
+#[tokio::test]
+async fn an_execution_without_a_description_never_has_other_columns_than_the_last_one() {
+    let cluster = TestCluster::start_small();
+    let (mut client, writer) = (connect_raw(&cluster), cluster.connect(0).await);
+    let schema = "CREATE TABLE docks (id int) WITH (RETAIN HISTORY FOR '1h'); INSERT INTO docks VALUES (3)";
+    let mut binds = Vec::new();
+    for sql in [schema, "ALTER TABLE docks ADD pallets int DEFAULT 8"] {
+        query_rows(&writer, sql).await;
+        let timestamp = query_rows(&writer, "SELECT mz_now() FROM docks").await.remove(0);
+        binds.push(move |result_formats: &[u8]| {
+            let length = (timestamp.len() as u32).to_be_bytes();
+            encode_message(b'B', &[b"\0past\0", &[0, 0, 0, 1], &length, timestamp.as_bytes(), result_formats])
+        });
+    }
+    let [bind_earlier, bind_later] = &binds[..] else { unreachable!() };
+    let mut execute = |bind: Vec<u8>, is_described: bool| {
+        let describe = if is_described { encode_message(b'D', &[b"P\0"]) } else { Vec::new() };
+        client.list_results(&[bind, describe, encode_execute("")])
+    };
+    let parse = encode_parse("past", "SELECT 1, * FROM docks AS OF $1");
+    assert_eq!(execute([parse, bind_later(&[0, 0])].concat(), false), ["8"]);
+    assert_eq!(execute(bind_earlier(&[0, 0]), true), ["3"]);
+    assert_eq!(execute(bind_later(&[0, 0]), false), ["0A000"]);
+    assert_eq!(execute(bind_earlier(&[0, 2, 0, 1, 0, 1]), false), ["0A000"]);
+    assert_eq!(execute(bind_later(&[0, 0]), true), ["8"]);
+}

@@ -79,6 +79,7 @@ impl Session {
                 let source = Box::pin(self.start_statement(portal, position)).await?;
                 if let Some((source, described)) = source.as_ref().zip(portal.prepared.compiled.columns.as_ref()) {
                     self.replace_description(described, &source.columns, &portal.formats)?;
+                    portal.prepared.record_description(&source.columns);
                     portal.actual_columns = Some(source.columns.clone());
                 }
                 source
@@ -115,6 +116,9 @@ impl Session {
             if self.needs_revocation_check() {
                 self.wait_and_fail_if_revoked(&portal.prepared).await?;
             }
+        }
+        if position == Position::Extended && !self.portals.is_last_described(portal) {
+            portal.prepared.check_cached_description()?;
         }
         let variable = self.may_change_columns(portal, position).then(|| portal.prepared.with_variable_columns());
         let (prepared, parameters) = (variable.as_ref().unwrap_or(&portal.prepared), &portal.parameters);

@@ -58,7 +58,9 @@ impl Session {
         let prepared = self.statements.get_statement(bind.statement)?.clone();
         self.check_transaction_usable(prepared.compiled.as_session_command())?;
         if let Some(columns) = &prepared.compiled.columns {
-            bind.result_formats.check_count(columns.len(), "result columns")?;
+            bind.result_formats
+                .check_count(columns.len(), "result columns")
+                .or_else(|error| prepared.check_cached_description().and(Err(error)))?;
         }
         let parameters = self.decode_parameters(&mut bind, &prepared)?;
         let mut portal = Portal::new(prepared, parameters, bind.result_formats);

@@ -1,6 +1,7 @@
 //! From SQL text to a plan for the session's catalog.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
@@ -31,12 +32,21 @@ pub struct Prepared {
     literals: Option<(ParameterHints, Row)>,
     /// Whether a later plan may have other result columns than `compiled`.
     has_variable_columns: bool,
+    /// Whether an execution was described with other columns than those of `compiled`.
+    pub(super) has_replaced_description: AtomicBool,
 }
 
 impl Prepared {
     /// Pairs `parsed` with its first plan.
     pub fn new(parsed: Option<Arc<Parsed>>, compiled: Arc<Compiled>) -> Arc<Self> {
-        Arc::new(Self { parsed, compiled, replacement: Mutex::default(), literals: None, has_variable_columns: false })
+        Arc::new(Self {
+            parsed,
+            compiled,
+            replacement: Mutex::default(),
+            literals: None,
+            has_variable_columns: false,
+            has_replaced_description: AtomicBool::default(),
+        })
     }
 
     /// Returns the types of the parameters that the client has written.
@@ -57,6 +67,7 @@ impl Prepared {
             replacement: Mutex::new(self.get_replacement()),
             literals: self.literals.clone(),
             has_variable_columns: true,
+            has_replaced_description: AtomicBool::default(),
         }
     }
 
@@ -232,6 +243,7 @@ impl Session {
             replacement: Mutex::default(),
             literals,
             has_variable_columns: false,
+            has_replaced_description: AtomicBool::default(),
         }))
     }
 

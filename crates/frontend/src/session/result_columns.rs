@@ -4,15 +4,34 @@
 //! received the `RowDescription` of the execution. The message then ends the unsent output, where it is replaced.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tidemark_repr::{Column, SqlResult};
 
 use super::Session;
 use super::execute::Position;
 use super::portal::Portal;
-use super::prepare::build_changed_plan_error;
+use super::prepare::{Prepared, build_changed_plan_error};
 use crate::protocol::{Formats, Output};
 use crate::statement::Action;
+
+impl Prepared {
+    /// Records that the client has been told of the `actual` columns for one execution.
+    pub(super) fn record_description(&self, actual: &Arc<[Column]>) {
+        if self.compiled.columns.as_ref().is_some_and(|first| !Arc::ptr_eq(first, actual) && first != actual) {
+            self.has_replaced_description.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Fails with 0A000 if a client that keeps an earlier description, as JDBC does, can expect other columns than the
+    /// first plan has.
+    pub(super) fn check_cached_description(&self) -> SqlResult<()> {
+        match self.has_replaced_description.load(Ordering::Relaxed) {
+            true => Err(build_changed_plan_error("result type")),
+            false => Ok(()),
+        }
+    }
+}
 
 impl Session {
     /// Returns whether the client takes the columns of `portal` from a description of this execution.

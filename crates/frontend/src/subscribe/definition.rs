@@ -1,4 +1,4 @@
-//! Ends a subscription, and refuses its resume, once `ADD COLUMN` has changed the meaning of its query.
+//! Ends a subscription, and refuses its resume, once DDL has changed the meaning of its query.
 //!
 //! A dataflow never changes. If the query now uses the new column, as a whole-row reference does, the subscriber's rows
 //! would differ from those of the query, and a resume would retract rows that it never received.
@@ -30,9 +30,14 @@ impl SubscribedQuery {
     }
 
     /// Fails with 72000 if the statement has as many result columns in the later `catalog`, but uses an added column.
-    /// If `*` gives it further result columns instead, the subscription continues with the original ones.
+    /// If `*` gives it further result columns instead, the subscription continues with the original ones, unless a
+    /// natural join can have gained a key. It also fails if a new relation hides one that the statement names.
     pub fn check_meaning(&self, catalog: &Arc<Catalog>) -> SqlResult<()> {
-        if catalog.list_column_counts(self.column_counts.iter().map(|(id, _)| *id)).eq(self.column_counts.clone()) {
+        let mut skipped_names = self.compiled.get_row_source().definitions.skipped_names.iter();
+        let has_new_name = skipped_names.any(|name| catalog.find_item(&name.schema, &name.item).is_some());
+        if !has_new_name
+            && catalog.list_column_counts(self.column_counts.iter().map(|(id, _)| *id)).eq(self.column_counts.clone())
+        {
             return Ok(());
         }
         let hints = Vec::from_iter(self.compiled.parameter_types.iter().copied().map(Some));
@@ -44,7 +49,16 @@ impl SubscribedQuery {
             Err(_) => return Ok(()),
         };
         let (old, new) = (self.compiled.get_row_source(), compiled.get_row_source());
-        if old.columns.as_ref().map(|columns| columns.len()) != new.columns.as_ref().map(|columns| columns.len()) {
+        // The search path skips a schema that the role may not use, so only the new plan tells what a name means.
+        if let Some(name) = old.definitions.skipped_names.difference(&new.definitions.skipped_names).next() {
+            let message = format!("\"{}\" now means another relation than the subscription reads", name.item);
+            return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message)
+                .with_hint("Subscribe with a snapshot, or qualify the name with its schema."));
+        }
+        if old.columns.as_ref().map(|columns| columns.len()) != new.columns.as_ref().map(|columns| columns.len())
+            && (!new.definitions.has_natural_join
+                || only_adds_result_columns(new, old, self.column_counts.iter().copied(), catalog))
+        {
             return Ok(());
         }
         check_no_added_column(new, self.column_counts.iter().copied(), catalog)

@@ -247,6 +247,7 @@ impl Binder<'_> {
                 Ok((condition, scope))
             }
             JoinCondition::Natural => {
+                self.stored.record_natural_join();
                 let shared =
                     left.columns.iter().filter(|column| right.columns.iter().any(|other| other.name == column.name));
                 let names: Vec<_> = shared.map(|column| column.name.clone()).collect();

@@ -83,6 +83,24 @@ impl StoredState {
         }
     }
 
+    /// Records that the statement has a `NATURAL JOIN`.
+    pub fn record_natural_join(&mut self) {
+        self.used_definitions.has_natural_join = true;
+    }
+
+    /// Returns whether the statement has the relations of a driver's lookup of types, which no DDL changes. One that
+    /// covers range types also reads the fields of composite types, of which there are none.
+    fn is_type_lookup(&self) -> bool {
+        let is_read = |name: &str| self.system_relations.iter().any(|relation| relation.name == name);
+        is_read("pg_type")
+            && self.used_definitions.column_counts.is_empty()
+            && self.system_relations.iter().all(|relation| match relation.name.as_str() {
+                "pg_type" | "pg_range" | "pg_enum" | "pg_proc" | "pg_namespace" => true,
+                "pg_class" | "pg_attribute" => is_read("pg_range"),
+                _ => false,
+            })
+    }
+
     fn record_definition(&mut self, id: CollectionId, column_count: usize) {
         let recorded_count = self.used_definitions.column_counts.entry(id).or_default();
         *recorded_count = column_count.max(*recorded_count);
@@ -120,6 +138,9 @@ impl Binder<'_> {
 
     /// Returns the parts of the catalog that the statement has used so far.
     pub(super) fn list_used_definitions(&self) -> UsedDefinitions {
+        if self.stored.is_type_lookup() {
+            return UsedDefinitions::default();
+        }
         let used = self.stored.used_definitions.clone();
         let reads_schemas = used.reads_schemas || self.reads_search_path || self.stored.has_schema_oid;
         UsedDefinitions { skipped_names: self.catalog.list_skipped_names(), reads_schemas, ..used }

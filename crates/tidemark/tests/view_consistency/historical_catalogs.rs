@@ -126,3 +126,48 @@ async fn a_new_key_of_a_natural_join_ends_its_subscription() {
     query_rows(&cluster.connect(0).await, "ALTER TABLE crates ADD bay text; INSERT INTO crates VALUES (4)").await;
     assert_eq!(query_error(&client, "FETCH 1 changes").await.0, "72000");
 }
+
+#[tokio::test]
+async fn a_type_lookup_in_a_stale_transaction_observes_no_ddl() {
+    let schema = "CREATE TABLE ticks (id int); CREATE MATERIALIZED VIEW lagging AS
+        SELECT count(*) FROM ticks, generate_series(1, id) g WHERE md5(repeat('x', 100000) || g) < '8'";
+    let (cluster, writer) = start_with_statements(&[schema, "TABLE lagging"]).await;
+    let reader = cluster.connect(0).await;
+    query_rows(&reader, "SET transaction_isolation = serializable; SET statement_timeout = '10s'").await;
+    // This row takes the view far longer than the test lasts.
+    query_rows(&writer, "INSERT INTO ticks VALUES (500000)").await;
+    wait_until_rows(&writer, "SELECT count(*) > 0 FROM tidemark.frontiers WHERE is_lagging", &["t"]).await;
+    query_rows(&writer, "CREATE SCHEMA staging").await;
+    for lookup in [
+        "SELECT typlen FROM pg_type t JOIN pg_namespace n ON typnamespace = n.oid
+            WHERE t.oid = 23 AND nspname = ANY (current_schemas(true))",
+        "SELECT typlen FROM pg_type t LEFT JOIN pg_range ON rngtypid = t.oid LEFT JOIN pg_class c ON reltype = t.oid
+            LEFT JOIN pg_attribute ON attrelid = c.oid WHERE t.oid = 23",
+    ] {
+        assert_eq!(query_rows(&reader, &format!("BEGIN; TABLE lagging; {lookup}; COMMIT")).await, ["0", "4"]);
+        assert_eq!(query_rows(&reader, lookup).await, ["4"]);
+        assert_eq!(query_rows(&reader, "TABLE lagging").await, ["0"]);
+    }
+    let list_columns = "BEGIN; TABLE lagging; SELECT attname FROM pg_attribute JOIN pg_type t ON atttypid = t.oid";
+    assert_eq!(query_error(&reader, list_columns).await.0, "72000");
+}
+
+#[tokio::test]
+async fn a_subscription_ends_when_its_resume_would_follow_other_rows() {
+    let schema = "CREATE SCHEMA staging; CREATE TABLE crates (id int); CREATE TABLE bays (id int);
+        INSERT INTO bays VALUES (4)";
+    let (cluster, client) = start_with_statements(&[schema, "SET search_path = staging, public"]).await;
+    let migrator = cluster.connect(0).await;
+    for (query, harmless_ddl, ending_ddl) in [
+        ("SELECT * FROM crates NATURAL JOIN bays", "ALTER TABLE bays ADD zone int", "ALTER TABLE crates ADD zone int"),
+        ("SELECT id FROM crates", "CREATE TABLE staging.bays (id int)", "CREATE VIEW staging.crates AS SELECT 9 AS id"),
+    ] {
+        let subscribe = format!("SUBSCRIBE ({query}) WITH (SNAPSHOT = false)");
+        query_rows(&client, &format!("BEGIN; DECLARE changes CURSOR FOR {subscribe}")).await;
+        query_rows(&migrator, &format!("{harmless_ddl}; INSERT INTO crates VALUES (4)")).await;
+        assert!(query_rows(&client, "FETCH 1 changes").await[0].ends_with("|1|4"), "{query}");
+        query_rows(&migrator, &format!("{ending_ddl}; INSERT INTO crates VALUES (4)")).await;
+        assert_eq!(query_error(&client, "FETCH 1 changes").await.0, "72000", "{query}");
+        query_rows(&client, "ROLLBACK").await;
+    }
+}
