@@ -239,6 +239,11 @@ impl Group {
             || self.replica.get_failed_read().map(|read| read.first_index) > snapshot.map(|position| position.index)
     }
 
+    /// Returns whether the disk refuses the leader's snapshot, so that the replica takes no part in its group.
+    pub fn is_installation_failing(&self) -> bool {
+        self.replica.snapshots.is_retrying()
+    }
+
     /// Opens the current snapshot.
     pub async fn open_snapshot(&self) -> Result<Option<Snapshot>> {
         let replica = self.replica.clone();

@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use crate::budget::enforce_budgets;
 use crate::clock::{self, RoundTrips};
 use crate::disk_space::DiskSpace;
+use crate::rejoin::Report;
 use crate::replica::Replica;
 use crate::supervisor::supervise_replica;
 use crate::transport::{Envelope, Request, Response, Transport};
@@ -52,11 +53,14 @@ pub struct RaftHost(Arc<HostState>);
 
 pub(crate) type Replicas = Arc<Mutex<HashMap<GroupId, Arc<Replica>>>>;
 
+type FailedGroups = Arc<Mutex<BTreeSet<GroupId>>>;
+
 struct HostState {
     node_id: NodeId,
     deployment_id: String,
     transport: Arc<Transport>,
     replicas: Replicas,
+    failed_groups: FailedGroups,
     disk_space: Arc<DiskSpace>,
     runtime: Runtime,
 }
@@ -80,12 +84,17 @@ impl RaftHost {
         )?;
         let replicas = Replicas::default();
         let transport = Arc::new(Transport::new(node_id, incarnations, &network, resolve_address));
-        let shared = (transport.clone(), replicas.clone());
+        let failed_groups = FailedGroups::default();
+        let shared = (transport.clone(), replicas.clone(), failed_groups.clone());
         let handler = move |envelope: Envelope| {
-            let (transport, replicas) = shared.clone();
+            let (transport, replicas, failed_groups) = shared.clone();
             let is_append = matches!(envelope.request, Request::Append(_) | Request::AppendNext(_));
             let mut reply = Box::pin(async move {
-                transport.answer_envelope(envelope, |envelope| dispatch_request(replicas, envelope)).await
+                transport
+                    .answer_envelope(envelope, |envelope| {
+                        dispatch_request(replicas, failed_groups, &transport, envelope)
+                    })
+                    .await
             });
             // Tasks start in any order. The first poll queues an append in Raft, so it happens here, in the order of arrival.
             let early_reply = if is_append { tokio::task::unconstrained(&mut reply).now_or_never() } else { None };
@@ -101,7 +110,15 @@ impl RaftHost {
         runtime.spawn(adapt_clock(node_id, transport.clone(), replicas.clone()));
         let disk_space = Arc::<DiskSpace>::default();
         runtime.spawn(enforce_budgets(replicas.clone(), disk_space.clone()));
-        Ok(Self(Arc::new(HostState { node_id, deployment_id, transport, replicas, disk_space, runtime })))
+        Ok(Self(Arc::new(HostState {
+            node_id,
+            deployment_id,
+            transport,
+            replicas,
+            failed_groups,
+            disk_space,
+            runtime,
+        })))
     }
 
     /// Waits until a peer knows a later process of this node. The peers refuse this one from then on.
@@ -123,8 +140,19 @@ impl RaftHost {
         opening.await.map_err(|_| Error::Closed)?
     }
 
+    /// Sets whether an error of the disk keeps the replica of `group` closed. The host then tells a rejoining peer what a
+    /// replica with an empty disk would, so that the peer need not wait for the repair.
+    pub fn set_group_failed(&self, group: GroupId, has_failed: bool) {
+        let mut failed_groups = self.0.failed_groups.lock();
+        if has_failed {
+            failed_groups.insert(group);
+        } else {
+            failed_groups.remove(&group);
+        }
+    }
+
     fn start_replica(&self, config: GroupConfig) -> Result<Group> {
-        let HostState { node_id, deployment_id, transport, replicas, disk_space, runtime } = &*self.0;
+        let HostState { node_id, deployment_id, transport, replicas, disk_space, runtime, .. } = &*self.0;
         let (id, directory) = (config.id, config.directory.clone());
         let is_open = replicas.lock().get(&id).is_some_and(|replica| !replica.is_closed.initialized());
         let replica = if is_open {
@@ -189,10 +217,22 @@ async fn adapt_clock(node_id: NodeId, transport: Arc<Transport>, replicas: Repli
     }
 }
 
-async fn dispatch_request(replicas: Replicas, envelope: Envelope) -> Result<Response, String> {
+async fn dispatch_request(
+    replicas: Replicas,
+    failed_groups: FailedGroups,
+    transport: &Transport,
+    envelope: Envelope,
+) -> Result<Response, String> {
     let Envelope { sender, group, request, .. } = envelope;
     let replica = replicas.lock().get(&group).cloned();
     let replica = replica.filter(|replica| !replica.is_closing.initialized());
+    if replica.is_none()
+        && matches!(request, Request::Announce | Request::GetReport)
+        && failed_groups.lock().contains(&group)
+    {
+        let incarnations = transport.incarnations.watch_current().borrow().clone();
+        return Ok(Response::Report(Report { incarnations, ..Report::default() }));
+    }
     let replica = replica.ok_or_else(|| format!("it has no open replica of {group}"))?;
     replica.handle_request(sender, request).await.map_err(|error| format!("{error:#}"))
 }

@@ -157,6 +157,10 @@ impl SnapshotStore {
         self.get_corruption().or_else(|| self.replacement_error.lock().clone())
     }
 
+    pub fn is_retrying(&self) -> bool {
+        self.replacement_error.lock().is_some()
+    }
+
     /// Waits for the operation in progress and refuses later ones, so that the directory can pass
     /// to another owner. Blocks.
     pub fn close(&self) {

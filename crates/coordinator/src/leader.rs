@@ -144,7 +144,7 @@ impl Leader {
             }
             (_, None) => {}
             (Report::Heartbeat { memory_bytes }, Some(record)) => record.memory_bytes = memory_bytes,
-            (Report::LogStatus(status), Some(record)) => drop(record.logs.insert(status.log, status)),
+            (Report::LogStatus(status), Some(record)) => record.record_log_status(status, self.active_ms),
             (Report::Archives(archives), Some(record)) => record.archives = archives,
             (Report::CompleteHistories(logs), Some(record)) => record.complete_histories = logs,
             (Report::RoundTrips(round_trips_ms), Some(record)) => record.round_trips_ms = round_trips_ms,
@@ -476,11 +476,16 @@ impl WorkerHealth for ReportedHealth<'_> {
         self.monitor.get_silence_ms(node, self.active_ms) >= to_millis(self.config.hold_lease)
     }
 
-    fn is_lost(&self, node: NodeId) -> bool {
+    fn has_failed(&self, node: NodeId, log: LogId) -> bool {
+        self.monitor.find_failure_duration_ms(node, log, self.active_ms).is_some()
+    }
+
+    fn is_lost(&self, node: NodeId, log: LogId) -> bool {
         let silence_ms = self.monitor.get_silence_ms(node, self.active_ms);
         let is_down =
             self.metadata.get_node(node).is_none_or(|node| node.status == tidemark_catalog::metadata::NodeStatus::Down);
-        is_down && silence_ms >= to_millis(self.config.log_replacement_timeout)
+        let failure_ms = self.monitor.find_failure_duration_ms(node, log, self.active_ms);
+        failure_ms.max(is_down.then_some(silence_ms)) >= Some(to_millis(self.config.log_replacement_timeout))
     }
 
     fn are_archives_complete(&self, log: LogId) -> bool {

@@ -23,6 +23,8 @@ pub(crate) struct NodeRecord {
     heard_at_ms: u64,
     pub(crate) memory_bytes: u64,
     pub(crate) logs: BTreeMap<LogId, LogStatus>,
+    /// Since when each replica in `logs` that has failed reports that.
+    failed_since_ms: BTreeMap<LogId, u64>,
     pub(crate) archives: BTreeMap<PartitionId, ArchiveStatus>,
     /// The logs whose archives and held changes this ingest worker has copied.
     pub(crate) complete_histories: Vec<LogId>,
@@ -31,6 +33,15 @@ pub(crate) struct NodeRecord {
 }
 
 impl NodeRecord {
+    pub(crate) fn record_log_status(&mut self, status: LogStatus, now_ms: u64) {
+        if status.has_failed {
+            self.failed_since_ms.entry(status.log).or_insert(now_ms);
+        } else {
+            self.failed_since_ms.remove(&status.log);
+        }
+        self.logs.insert(status.log, status);
+    }
+
     fn has_reported(&self) -> bool {
         self.sequence.1 > 0
     }
@@ -119,11 +130,17 @@ impl NodeMonitor {
         self.nodes.get(&node)?.logs.get(&log)
     }
 
+    /// Returns for how long the replica of `log` on `node` has failed, if it has.
+    pub(crate) fn find_failure_duration_ms(&self, node: NodeId, log: LogId, now_ms: u64) -> Option<u64> {
+        Some(now_ms.saturating_sub(*self.nodes.get(&node)?.failed_since_ms.get(&log)?))
+    }
+
     /// Forgets the reports of log replicas that no longer exist. A later replica on the same node starts empty.
     pub(crate) fn remove_former_replicas(&mut self, metadata: &Metadata) {
         for (node, record) in &mut self.nodes {
             let is_member = |log: &LogDescriptor| log.list_members().any(|member| member == *node);
             record.logs.retain(|id, _| metadata.logs.get(id).is_some_and(is_member));
+            record.failed_since_ms.retain(|id, _| record.logs.contains_key(id));
         }
     }
 

@@ -25,8 +25,10 @@ pub(crate) trait WorkerHealth {
     fn is_stopped(&self, partition: PartitionId, node: NodeId) -> bool;
     /// Returns whether `node` has been silent for so long that the holds of a frontend expire.
     fn has_lease_expired(&self, node: NodeId) -> bool;
-    /// Returns whether `node` has been silent long enough to lose its log replicas.
-    fn is_lost(&self, node: NodeId) -> bool;
+    /// Returns whether an error of its disk keeps the replica of `log` on `node` out of its group.
+    fn has_failed(&self, node: NodeId, log: LogId) -> bool;
+    /// Returns whether `node` has been silent, or its replica of `log` has failed, for long enough to lose that replica.
+    fn is_lost(&self, node: NodeId, log: LogId) -> bool;
     /// Returns whether the replicas of `log` have copied its archives and held changes from the former ones.
     fn are_archives_complete(&self, log: LogId) -> bool;
     /// Returns whether a leader of the log `id` has confirmed that the present `log.replicas` are its committed voters.
@@ -116,7 +118,7 @@ pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &imp
         let is_committed = log.retiring.is_empty() || health.has_voters(id, log);
         if !log.retiring.is_empty() && is_committed && health.are_archives_complete(id) {
             changes.push(MetadataChange::SetLog(id, LogDescriptor { retiring: Vec::new(), ..log.clone() }));
-        } else if let Some(log) = replace_log_replica(log, is_committed, &workers, &mut loads, health) {
+        } else if let Some(log) = replace_log_replica(id, log, is_committed, &workers, &mut loads, health) {
             changes.push(MetadataChange::SetLog(id, log));
         }
     }
@@ -170,6 +172,7 @@ fn rebalance_log_leaders(workers: &[NodeId], leaders: &Loads) -> Option<Metadata
 /// Replaces one lost or draining member. Until `log.replicas` are the committed voters (`is_committed`), the data and the
 /// quorum are with the previous voters, and only the joining member can be replaced.
 fn replace_log_replica(
+    id: LogId,
     log: &LogDescriptor,
     is_committed: bool,
     workers: &[NodeId],
@@ -180,15 +183,17 @@ fn replace_log_replica(
     let voters = if is_committed { log.replicas.clone() } else { log.list_previous_voters() };
     // The first members may have formed the group before a cut shows it, and other members could form a second one.
     // Without a majority the group cannot change its membership.
-    if !log.is_initialized || !has_majority(&voters, |node| is_up(metadata, node)) {
+    if !log.is_initialized || !has_majority(&voters, |node| is_up(metadata, node) && !health.has_failed(node, id)) {
         return None;
     }
     let may_drain = log.retiring.is_empty() || !is_committed;
     let is_draining = |node: &NodeId| may_drain && metadata.get_node(*node).is_some_and(|node| node.is_draining);
     let replaceable = log.replicas.iter().copied().skip(if is_committed { 0 } else { log.replicas.len() - 1 });
-    let leaving = replaceable.clone().find(|node| health.is_lost(*node)).or(replaceable.clone().find(is_draining))?;
+    let leaving =
+        replaceable.clone().find(|node| health.is_lost(*node, id)).or(replaceable.clone().find(is_draining))?;
     let staying: Vec<NodeId> = log.replicas.iter().copied().filter(|node| *node != leaving).collect();
-    let candidates: Vec<NodeId> = workers.iter().copied().filter(|node| *node != leaving).collect();
+    let candidates: Vec<NodeId> =
+        workers.iter().copied().filter(|node| *node != leaving && !health.has_failed(*node, id)).collect();
     let joining = loads.add_replica(&candidates, &staying)?;
     let mut retiring: Vec<NodeId> = log.retiring.iter().copied().filter(|node| *node != joining).collect();
     retiring.insert(if is_committed { 0 } else { retiring.len() }, leaving);

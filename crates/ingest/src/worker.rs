@@ -169,14 +169,25 @@ impl Worker {
         self.restarted_logs.write().insert(log);
         self.record_storage_error(log, format!("{error:#}"));
         self.stop_replica(log).await;
-        let (confirmed_version, awaited_peers) = (None, Vec::new());
-        let status = LogStatus { log, recoverable_timestamp: 0, is_leader: false, confirmed_version, awaited_peers };
-        self.context.control.report_log_status(status);
     }
 
     fn record_storage_error(&self, log: LogId, error: String) {
         tracing::error!(%log, "{error}; repair the disk or free disk space, and the replica starts by itself");
         self.storage_errors.write().insert(log, error);
+        self.raft.set_group_failed(GroupId::Log(log), true);
+        self.context.control.report_log_status(LogStatus {
+            log,
+            recoverable_timestamp: 0,
+            is_leader: false,
+            confirmed_version: None,
+            awaited_peers: Vec::new(),
+            has_failed: true,
+        });
+    }
+
+    fn clear_storage_error(&self, log: LogId) {
+        self.storage_errors.write().remove(&log);
+        self.raft.set_group_failed(GroupId::Log(log), false);
     }
 
     async fn stop_replica(&self, log: LogId) {
@@ -235,7 +246,7 @@ impl Worker {
             }
             Err(error) => return Err(anyhow::Error::new(error).context(format!("cannot open log {log}"))),
         };
-        self.storage_errors.write().remove(&log);
+        self.clear_storage_error(log);
         let replica = ReplicaHandle::start(self.context.clone(), log, descriptor.created_at, group);
         self.replicas.write().insert(log, replica);
         tracing::info!(%log, "started a log replica");
@@ -245,7 +256,7 @@ impl Worker {
     /// Stops the replica of a log whose other members no longer need it, and deletes its files.
     async fn remove_replica(&self, log: LogId) {
         self.stop_replica(log).await;
-        self.storage_errors.write().remove(&log);
+        self.clear_storage_error(log);
         let directory = self.log_directory.join(log.to_string());
         let removal = tidemark_runtime::task::spawn_blocking(|| tidemark_runtime::fs::remove_dir_all(directory));
         match removal.await.unwrap_or_else(|error| Err(error.into())) {

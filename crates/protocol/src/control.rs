@@ -322,6 +322,8 @@ pub struct LogStatus {
     pub confirmed_version: Option<u64>,
     /// The peers without which this replica cannot rejoin.
     pub awaited_peers: Vec<NodeId>,
+    /// Whether an error of its disk keeps the replica closed, or from installing a checkpoint.
+    pub has_failed: bool,
 }
 
 /// The request to commit a transaction that is prepared in all its logs.

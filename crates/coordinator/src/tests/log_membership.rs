@@ -34,6 +34,7 @@ impl Harness {
             is_leader: true,
             confirmed_version,
             awaited_peers: Vec::new(),
+            has_failed: false,
         };
         self.send_report(node, Report::LogStatus(status));
         self.run_for(600);
@@ -154,6 +155,7 @@ fn a_retired_worker_gets_a_replica_again_if_the_log_cannot_start_without_it() {
             is_leader: false,
             confirmed_version: Some(0),
             awaited_peers,
+            has_failed: false,
         };
         harness.send_report(member, Report::LogStatus(status));
         harness.run_for(1000);

@@ -54,6 +54,7 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
             is_leader: context.group.is_leading_quorum(),
             confirmed_version,
             awaited_peers,
+            has_failed: context.group.is_installation_failing(),
         };
         if reported.as_ref() != Some(&report) {
             control.report_log_status(reported.insert(report).clone());

@@ -60,3 +60,26 @@ async fn a_replica_that_cannot_read_an_entry_to_apply_recovers_from_its_peers() 
     }
     assert_eq!(query_rows(&client, "SELECT count(*) FROM notes").await, ["400"]);
 }
+
+#[tokio::test]
+async fn a_replica_that_stays_closed_blocks_no_restart_and_is_replaced() {
+    let mut deployment = Deployment::start(1, 3).await;
+    let client = deployment.connect("frontend-0").await;
+    query_rows(&client, "ALTER TABLE items SET (RETAIN HISTORY FOR '1h')").await;
+    deployment.kill_processes("ingest-1").await;
+    let directory = deployment.get_path("ingest-1").join("logs/0");
+    fs::remove_file(directory.join("lock")).unwrap();
+    fs::create_dir(directory.join("lock")).unwrap();
+    deployment.start_nodes("ingest-1").await;
+    deployment.wait_until_unready("ingest-1", "log 0 has a storage error").await;
+
+    deployment.kill_processes("ingest-2").await;
+    deployment.start_nodes("ingest-2").await;
+    insert_and_check_items(&client, 21).await;
+
+    deployment.start_process("ingest-3", &[]).await;
+    deployment.wait_for_log_line("ingest-1", "removed a log replica").await;
+    deployment.wait_until_all_ready().await;
+    deployment.kill_processes("ingest-0").await;
+    insert_and_check_items(&client, 22).await;
+}
