@@ -23,7 +23,8 @@ power failed before the cut. That run must be served, so no check at the start c
 
 **Cost.** One fsync and one message per ingest worker and cut with writes, on the path of each write, and one fsync per coordinator beside
 it. The median of sequential inserts rose from 7.3, 8.0 and 6.6 ms to 9.1, 7.6 and 8.9 ms (development builds, one disk, a load average of
-85 on 32 cores). Publications pause for `--node-timeout` when half of the witnesses fail. One new message.
+85 on 32 cores). Publications pause for `--node-timeout` when half of the witnesses fail. With two witnesses, a slow one delays the
+writes of the other: a tester measured 430 instead of 15 ms at a round trip of 400 ms. One new message.
 
 **Tests.** `a_coordinator_copy_from_just_before_a_power_loss_is_refused`, which observes the fsyncs through a preloaded library, and
 `coordinator/src/tests/witnesses.rs`. The tester's script reverts `lineage.last` although it was fsynced, so no fix can pass it.

@@ -16,6 +16,11 @@
 
 An empty read alone would not work: Raft purges nothing that a stream is about to send, so the request must fail too.
 
+**A regression,** found by the tester of this fix. The exit had also made the worker silent, which replaced or excluded it. A closed replica
+on a live worker got neither, so the restart of a second member stopped the log. The worker now reports the failure, as it does for a
+failing installation (C29), and the coordinator replaces that replica. An exclusion would end the whole process. Instead the host answers
+a rejoining peer as an empty disk would, which the rejoin rule already tolerates: the peer still waits for the entry that the last cut names.
+
 **Cost.** One checkpoint per damaged range. A coordinator that cannot read an entry to apply it still exits; it has no other replica.
 
-**Tests.** `leader_replaces_unreadable_entries_with_a_snapshot`, and both tests of `fencing/unreadable_files.rs`.
+**Tests.** `leader_replaces_unreadable_entries_with_a_snapshot`, and the tests of `fencing/unreadable_files.rs`.

@@ -162,6 +162,7 @@ fn feed_messages_keep_their_bytes() {
         Report::LogHead(LogHead { log: LogId(1), position: POSITION, tables: vec![(COLLECTION, 2)] }),
         Report::LogStatus(LogStatus {
             awaited_peers: Vec::new(),
+            has_failed: true,
             log: LogId(1),
             recoverable_timestamp: 2,
             is_leader: true,
