@@ -217,6 +217,7 @@ fn a_lost_log_replica_retires_once_the_new_voters_are_reported() {
     assert_eq!((log.replicas, log.retiring), (vec![a, c, spare], vec![b]));
     let status = LogStatus {
         awaited_peers: Vec::new(),
+        has_failed: false,
         log: LogId(0),
         recoverable_timestamp: 0,
         is_leader: true,
@@ -255,6 +256,7 @@ fn a_retiring_replica_stays_until_its_successor_has_the_history() {
     harness.run_for(7000);
     let status = LogStatus {
         awaited_peers: Vec::new(),
+        has_failed: false,
         log: LogId(0),
         recoverable_timestamp: 0,
         is_leader: true,
@@ -282,6 +284,7 @@ fn preferred_leaders_spread_again_after_replacements() {
             let (log, leader) = (*log, descriptor.replicas[0]);
             let status = LogStatus {
                 awaited_peers: Vec::new(),
+                has_failed: false,
                 log,
                 recoverable_timestamp: 0,
                 is_leader: true,
@@ -354,6 +357,7 @@ fn cuts_are_discarded_only_once_every_live_replica_has_stored_them() {
             node,
             Report::LogStatus(LogStatus {
                 awaited_peers: Vec::new(),
+                has_failed: false,
                 log: LogId(0),
                 recoverable_timestamp: through,
                 is_leader: false,
