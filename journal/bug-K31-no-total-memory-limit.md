@@ -1,11 +1,21 @@
 # K31: nothing limits a node's total memory
 
-**Open. Found by** the design of journal/memory-accounts.md.
+**Partly open. Found by** the design of journal/memory-accounts.md.
 
 **How it shows.** Views that each fit their limit, or large tables, kill a worker under a memory cap.
 
-**Cause,** by reading. Accounts limit a query, a frontend and a view, and not their sum.
+**Cause.** Accounts limited a query, a frontend and a view's operators, and not their sum. Nothing limited a view's rows.
 
-**Tried.** No code yet for the sum. C3, C5, C6 and C12 bound some of the temporary memory.
+**Fix for views.** `--total-view-memory-limit-bytes` bounds their rows and state. The largest views stop when the sum passes it. A snapshot is computed
+within the free bytes; otherwise each retry of a stopped view would allocate its full size again, and could stop another one.
 
-**Test.** An expected failure in `tests/known_issues`: `views_exceed_worker_memory.py`.
+**A wrong guess.** 80% of the memory was too high a default for small workers. With 20 views and limits of 200 and 1,600 MiB, resident memory peaked at
+350 and 2,038 MiB. The default now leaves 256 MiB more, but at most half. With its values for 300 and 2,048 MiB, the peaks were 266 and 1,890 MiB.
+
+**Cost.** A worker whose views fit its memory but not the default now stops one. Each step polls one more channel.
+
+**Open.** Tables have no limit. The sum is checked once a second, concurrent builds each get all free bytes, and a build counts its output rows by
+their encoded size until it ends. The snapshots of inputs, replays and serving copies are outside the sum.
+
+**Tests.** `a_view_past_the_total_limit_stops_while_the_others_serve` and `the_limit_is_the_least_of_the_machine_and_all_enclosing_cgroups`, which has no
+real cgroup. Tables are an expected failure in `tests/known_issues`: `tables_exceed_worker_memory.py`.

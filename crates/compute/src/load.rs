@@ -70,6 +70,11 @@ impl LoadMeter {
         self.statistics.error = error.map(|error| error.message.clone());
     }
 
+    /// Returns the size that [`LoadMeter::record_state`] has set.
+    pub fn get_state_bytes(&self) -> usize {
+        self.statistics.state_bytes as usize
+    }
+
     /// Ends an interval, given the total `cpu_time` of the partition, and its `upper` if it is hydrated.
     ///
     /// The cost is CPU time per progress of the upper, not per elapsed time. So it is also right for a partition that is

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use tidemark_client::{SourceUpdate, StreamAdvance, StreamError, UpdateStream};
 use tidemark_dataflow::{Dataflow, Limits};
 use tidemark_expr::RelationExpr;
-use tidemark_repr::{CollectionId, PartitionId, SqlError, SqlResult, Timestamp, UpdateBatch};
+use tidemark_repr::{CollectionId, PartitionId, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch};
 use tidemark_store::Partition;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -70,6 +70,8 @@ pub(crate) struct Pipeline {
     /// The later part of an advance that was split.
     remainder: Option<StreamAdvance>,
     is_copy: bool,
+    /// Whether the snapshot must fit beside the worker's other views. Copies and replays have their own budgets.
+    has_total_limit: bool,
     plan: RelationExpr,
     limits: Limits,
     worker: Arc<Worker>,
@@ -78,7 +80,8 @@ pub(crate) struct Pipeline {
 impl Pipeline {
     /// Plans `view`. The first receive opens its inputs. An error depends only on the view's definition.
     pub fn open(view: &View, as_of: Timestamp) -> SqlResult<Self> {
-        Self::open_with_budget(view, as_of, &view.worker.view_snapshots)
+        let pipeline = Self::open_with_budget(view, as_of, &view.worker.view_snapshots)?;
+        Ok(Self { has_total_limit: !pipeline.is_copy, ..pipeline })
     }
 
     /// Like [`Pipeline::open`] for a replay of history.
@@ -109,6 +112,7 @@ impl Pipeline {
             as_of,
             remainder: None,
             is_copy: view.get_partition_id().is_copy(),
+            has_total_limit: false,
             plan,
             limits,
             worker: view.worker.clone(),
@@ -167,19 +171,27 @@ impl Pipeline {
         let worker = self.worker.clone();
         let _admission = worker.hydration_queue.wait_for_admission(input_bytes).await;
         let parallel_slot = store.and_then(|_| worker.hydration_queue.try_acquire_parallel_slot(input_bytes));
+        let free_bytes = if self.has_total_limit { worker.view_memory.get_free_bytes() } else { usize::MAX };
+        let snapshot_limits = Limits { memory_limit_bytes: self.limits.memory_limit_bytes.min(free_bytes) };
+        self.dataflow.set_limits(snapshot_limits.clone());
         let rest = match store {
             Some(store) if parallel_slot.is_some() => {
                 let dataflow = Dataflow::new_sharded(&self.plan, worker.config.snapshot_threads, &PoolExecutor)?;
                 dataflow.set_collection(self.collection);
-                self.dataflow = dataflow.with_limits(self.limits.clone());
-                self.step_snapshot_with_writer(inputs, store)?
+                self.dataflow = dataflow.with_limits(snapshot_limits);
+                self.step_snapshot_with_writer(inputs, store)
             }
-            Some(_) => self.step_snapshot(inputs)?,
+            Some(_) => self.step_snapshot(inputs),
             None => {
                 self.dataflow.stream_next_step(drop);
-                self.step_snapshot(inputs)?
+                self.step_snapshot(inputs)
             }
         };
+        let rest = rest.map_err(|error| {
+            let exceeds_total = error.state == SqlState::OUT_OF_MEMORY && free_bytes < self.limits.memory_limit_bytes;
+            if exceeds_total { worker.view_memory.build_error() } else { error }
+        })?;
+        self.dataflow.set_limits(self.limits.clone());
         if let Some(store) = store {
             append_batch(store, rest);
         }

@@ -20,7 +20,7 @@ use tidemark_dataplane::HostedPartition;
 use tidemark_protocol::load::PartitionLoad;
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_repr::work::{QUOTA, Work};
-use tidemark_repr::{PartitionId, SqlError, SqlState, Timestamp, UpdateBatch, WorkingSet};
+use tidemark_repr::{PartitionId, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, WorkingSet};
 use tidemark_runtime::pool::{self, Priority, TaskControl};
 use tidemark_timeline::{Backoff, HoldKind, WorkerFrontiers, get_cut_upper};
 use tokio::time::Instant;
@@ -31,6 +31,7 @@ use crate::hydration::append_batch;
 use crate::load::LoadMeter;
 use crate::pipeline::{Pipeline, PipelineError};
 use crate::transaction_snapshots::serve_snapshot_requests;
+use crate::view_memory::Registration;
 use crate::worker::Worker;
 
 /// The delays before a view that exceeded a limit is rebuilt.
@@ -234,7 +235,9 @@ impl View {
             metrics::counter!("tidemark_view_rebuilds_total").increment(1);
             let is_too_large =
                 matches!(&error, PipelineError::Evaluation(cause) if cause.state == SqlState::OUT_OF_MEMORY);
-            let required_bytes = if is_too_large { self.worker.config.view_memory_limit_bytes } else { 0 };
+            let config = &self.worker.config;
+            let limit_bytes = config.view_memory_limit_bytes.min(config.total_view_memory_limit_bytes);
+            let required_bytes = if is_too_large { limit_bytes } else { 0 };
             let (delay, failure) = match error {
                 PipelineError::Input(StreamError::Compacted { since, .. }) => {
                     tracing::info!(view = %name, %error, "rebuilding the view from a newer snapshot");
@@ -274,9 +277,10 @@ impl View {
 
     fn describe_failure(&self, cause: &SqlError, retry_delay: Duration) -> SqlError {
         let message = format!("materialized view \"{}\" has stopped: {}", self.item.name.item, cause.message);
+        let default_hint = "Change the view or its inputs, or raise --view-memory-limit-bytes on the compute workers.";
         SqlError::new(cause.state, message)
             .with_detail(format!("It is rebuilt from its current inputs within {retry_delay:?}."))
-            .with_hint("Change the view or its inputs, or raise --view-memory-limit-bytes on the compute workers.")
+            .with_hint(cause.hint.as_deref().unwrap_or(default_hint))
     }
 
     /// Loads the snapshot at `as_of` and follows the inputs until something fails.
@@ -296,6 +300,8 @@ impl View {
         };
         let transfer_ms = started_at.elapsed().as_millis();
         pipeline.load_snapshot(&mut advance, Some(partition.get_store())).await?;
+        pipeline.record_state(&mut self.meter.lock());
+        let mut memory = self.register_memory(&partition)?;
         let mut backlog_timer = BacklogTimer::new(started_at.elapsed());
         self.apply_advance(&mut pipeline, advance, &partition, &mut backlog_timer)?;
         drop(hydration_guard);
@@ -322,7 +328,11 @@ impl View {
             view.promote_if_current(upper, &mut is_promoted);
         });
         loop {
-            let advance = run_in_later_poll(pipeline.receive_advance()).await?;
+            let advance = tokio::select! {
+                biased;
+                error = memory.wait_for_stop() => return Err(error.into()),
+                advance = run_in_later_poll(pipeline.receive_advance()) => advance?,
+            };
             self.promote_if_current(advance.upper, &mut is_promoted);
             step_working_set.prefetch_memory(|working_set| {
                 partition.get_store().list_write_working_set(working_set);
@@ -345,6 +355,15 @@ impl View {
         let partition = self.worker.host.create_restoring_partition(self.get_partition_id(), key_columns, as_of);
         partition.set_restoring_history(self.get_required_since() < as_of);
         partition
+    }
+
+    /// Counts the build against the worker's total limit. Copies are bounded by `--copy-bytes` instead.
+    fn register_memory(self: &Arc<Self>, partition: &HostedPartition) -> SqlResult<Registration<'_>> {
+        let (view, store) = (self.clone(), partition.get_store().clone());
+        self.worker.view_memory.register_view(self.partition, move || match view.partition.is_copy() {
+            true => 0,
+            false => store.get_stats().live_bytes + view.meter.lock().get_state_bytes(),
+        })
     }
 
     fn apply_advance(

@@ -22,6 +22,7 @@ use crate::hydration::snapshot_budget::SnapshotBudget;
 use crate::input_sinces::InputSinces;
 use crate::load::SAMPLE_INTERVAL;
 use crate::view::View;
+use crate::view_memory::ViewMemory;
 
 /// The number of views that replay their history at the same time.
 const MAX_CONCURRENT_RESTORATIONS: usize = 2;
@@ -31,6 +32,7 @@ pub(crate) struct Worker {
     pub config: Config,
     pub control: ControlClient,
     pub host: PartitionHost,
+    pub view_memory: ViewMemory,
     pub view_snapshots: SnapshotBudget,
     /// Separate, so that no view waits for the replay of another's history.
     pub replay_snapshots: SnapshotBudget,
@@ -117,6 +119,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
     let streams = StreamClient::with_shared_budget(&context);
     let worker = Arc::new(Worker {
         host: host.clone(),
+        view_memory: ViewMemory::new(config.total_view_memory_limit_bytes),
         view_snapshots: SnapshotBudget::new(streams.clone()),
         replay_snapshots: SnapshotBudget::new(streams),
         input_sinces: InputSinces::new(IntrospectionClient::new(&context)),
@@ -150,7 +153,10 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
                 worker.reporter.update_frontiers(|frontiers| placements.apply_metadata(&metadata, frontiers));
                 placements.previous_metadata = Some(metadata);
             }
-            _ = sample_timer.tick() => placements.report_loads(),
+            _ = sample_timer.tick() => {
+                worker.view_memory.enforce_limit();
+                placements.report_loads();
+            }
             changed = published_watch.changed() => {
                 changed.context("the feed of published timestamps has ended")?;
                 let pace = control.get_pace();

@@ -76,8 +76,13 @@ impl Dataflow {
     /// Replaces the limits. By default there are none.
     #[must_use]
     pub fn with_limits(mut self, limits: Limits) -> Self {
-        self.step.limits = limits;
+        self.set_limits(limits);
         self
+    }
+
+    /// Replaces the limits between two steps.
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.step.limits = limits;
     }
 
     /// Declares that each input batch is consolidated, or that the output need not be. If the plan is nothing but its

@@ -28,6 +28,7 @@ macro_rules! dispatch {
 mod dial;
 pub mod fs;
 mod identity;
+pub mod memory_limit;
 pub mod net;
 pub mod pool;
 pub mod process;

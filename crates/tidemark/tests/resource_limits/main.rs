@@ -10,6 +10,7 @@ mod disks;
 mod memory;
 mod statements;
 mod values;
+mod view_totals;
 
 use common::{TestCluster, wait_until};
 
