@@ -7,15 +7,16 @@
 
 **Cause.** A top-k or a window breaks ties by its whole input row. Column pruning left each copy of the operator another row.
 
-**Fix.** Rows compare from left to right, so pruning keeps every column before the last one that is read. It stops earlier at the end of a
-unique key, and keeps nothing more if the sort columns contain one.
+**Fix.** Where the binder copies a correlated query with a limit or a window, a filter that is always true reads all its columns, so every
+copy is pruned alike. That applies to a `WITH` query with several references, and to the input of grouping sets. Stored plans do not change.
+Two reads of a plain view are two evaluations, for which SQL allows different tied rows.
 
-My first version also kept unread casts and scalar subqueries, which then raised errors. Such columns now break
-ties last, and are computed only if they are read. Rows that differ in nothing but two or more of them can still be mixed.
+| Failed attempt | Result |
+|---|---|
+| Pruning keeps every column before the last one that is read, unless it can reject a row. | Stored views changed (W60), unread columns raised errors (C72) and took memory (C73). Rows that differed in two fallible columns were still mixed. |
+| It also keeps a copy of each fallible column that gives NULL for an error. | It cured C72 but for aggregates. Random queries still mixed rows where a limit ran below a left join, or an unread window was removed. |
 
-**Rejected.** Keeping all columns gives the same results with more state. Sharing the copies of a correlated query leaves plain views wrong.
-
-**Cost.** Without a unique sort key, these operators can hold more columns, and compute ones that no reader selects. Such a column can
-overflow. A stored view can choose another of its tied rows after the upgrade.
+**Cost.** Each reference to such a `WITH` query computes all its columns, as PostgreSQL does once. A stored materialized view keeps its
+plan, with the mixed rows, until it is created again.
 
 **Test.** `all_readers_of_a_subquery_see_the_same_tied_row` (relational).

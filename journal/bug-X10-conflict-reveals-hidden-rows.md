@@ -16,6 +16,7 @@ primary keys. The queries that find the deadline push only equalities of key col
 
 **What remains.** A role that names a primary key learns from 40001 that a row with this key was written meanwhile, and likewise that a
 row with a named key reached a bound of a temporal filter. Closing that makes every lookup conflict with the whole feed.
+`conflict_reveals_hidden_key.py` shows both on real processes.
 
 **Cost.** Such a role's other reads through these views conflict with every change of their tables, as reads of a materialized view do.
 Its deadline is that of the whole temporal view unless it selects by key. Roles that may read the tables are unaffected.

@@ -126,7 +126,7 @@ impl PreparedQuery {
     ) -> SqlResult<Self> {
         if is_produced_in_order(&plan, &finishing.order) {
             finishing.order.clear();
-            plan = prune_columns(plan.project(finishing.project.clone()), catalog);
+            plan = prune_columns(plan.project(finishing.project.clone()));
         }
         let mut system_relations = BTreeSet::new();
         plan.visit(&mut |operator| {

@@ -4,10 +4,13 @@ use tidemark_repr::work::{charge_rows, charge_sort};
 use tidemark_repr::{Arena, Datum, Diff, KeyPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::multiset::{Multiset, SortedRow};
-use super::{AggregateFunction, AggregateKind, FloatSequence, OrderStatistic, SortDirection};
+use super::{AggregateFunction, AggregateKind, FloatSequence, FloatStatistic, OrderStatistic, SortDirection};
 use crate::builtin::check_value_size;
 use crate::builtin::json_conversion::{JsonAggregate, JsonType};
 use crate::cost::charge_bytes;
+
+/// The most values that a sequential aggregate adds, which takes seconds. A join can make the counts of rows far larger.
+const MAX_SEQUENCE_LENGTH: usize = 1 << 30;
 
 pub(super) fn finish_collection<'a>(
     rows: &'a Multiset,
@@ -32,17 +35,41 @@ pub(super) fn finish_collection<'a>(
                 _ => Datum::Null,
             }
         }
+        AggregateKind::Sequential(statistic) => compute_sequence(rows, &function.order, statistic)?,
         kind => concatenate_rows(&sort_rows(rows, &function.order)?, kind, arena)?,
     })
 }
 
-/// Lists every occurrence in `order`, which applies to the trailing columns.
+/// Computes `statistic` of every occurrence in `order`.
+fn compute_sequence(rows: &Multiset, order: &[SortDirection], statistic: FloatStatistic) -> SqlResult<Datum<'static>> {
+    let entries = sort_entries(rows, order);
+    if entries.iter().map(|(_, count)| *count).fold(0, usize::saturating_add) > MAX_SEQUENCE_LENGTH {
+        let message = format!("a float aggregate with ORDER BY has more than {MAX_SEQUENCE_LENGTH} input rows");
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    let mut sequence = FloatSequence::new(statistic);
+    for (row, count) in entries {
+        charge_bytes(row.as_bytes().len());
+        for value in std::iter::repeat_n(row.get_datum(0), count) {
+            charge_rows(1);
+            sequence.push_value(value);
+        }
+    }
+    sequence.compute_result()
+}
+
+/// Lists every occurrence in `order`, for a result that contains them.
 fn sort_rows<'a>(rows: &'a Multiset, order: &[SortDirection]) -> SqlResult<Vec<&'a RowRef>> {
-    let mut entries: Vec<(&RowRef, usize)> = rows.iter().map(|(row, diff)| (&*row.0, diff.max(0) as usize)).collect();
-    let sizes = entries.iter().map(|(row, count)| row.as_bytes().len().saturating_mul(*count));
+    let sizes = rows.iter().map(|(row, diff)| row.0.as_bytes().len().saturating_mul(diff.max(0) as usize));
     let byte_count = sizes.fold(0, usize::saturating_add);
     check_value_size(byte_count)?;
     charge_bytes(byte_count);
+    Ok(sort_entries(rows, order).into_iter().flat_map(|(row, count)| std::iter::repeat_n(row, count)).collect())
+}
+
+/// Lists the distinct rows with their counts in `order`, which applies to the trailing columns.
+fn sort_entries<'a>(rows: &'a Multiset, order: &[SortDirection]) -> Vec<(&'a RowRef, usize)> {
+    let mut entries: Vec<(&RowRef, usize)> = rows.iter().map(|(row, diff)| (&*row.0, diff.max(0) as usize)).collect();
     charge_sort(entries.len());
     let mut packer = KeyPacker::new();
     entries.sort_by_cached_key(|(row, _)| {
@@ -53,7 +80,7 @@ fn sort_rows<'a>(rows: &'a Multiset, order: &[SortDirection]) -> SqlResult<Vec<&
         }
         packer.finish()
     });
-    Ok(entries.into_iter().flat_map(|(row, count)| std::iter::repeat_n(row, count)).collect())
+    entries
 }
 
 fn concatenate_rows<'a>(rows: &[&RowRef], kind: AggregateKind, arena: &'a Arena) -> SqlResult<Datum<'a>> {
@@ -64,11 +91,6 @@ fn concatenate_rows<'a>(rows: &[&RowRef], kind: AggregateKind, arena: &'a Arena)
     match kind {
         _ if rows.is_empty() => Ok(Datum::Null),
         AggregateKind::StringAgg => Ok(join_strings(rows).map(|text| arena.store_text(&text)).into()),
-        AggregateKind::Sequential(statistic) => {
-            let mut sequence = FloatSequence::new(statistic);
-            values.for_each(|value| sequence.push_value(value));
-            sequence.compute_result()
-        }
         AggregateKind::Json(aggregate) => aggregate.collect_rows(rows, arena),
         AggregateKind::JsonbAgg(value_type, zone) => collect_jsonb(None, value_type, zone),
         AggregateKind::JsonbObjectAgg(value_type, zone) => collect_jsonb(Some(ScalarType::Unknown), value_type, zone),

@@ -270,6 +270,7 @@ impl Transaction {
             return None;
         }
         let mut column_counts = Vec::from_iter(catalog.list_column_counts(read_set.list_tables()));
+        column_counts.sort_unstable();
         column_counts.dedup();
         let dependencies = CatalogDependencies { relations, column_counts, ..CatalogDependencies::default() };
         let (read_timestamp, reads) = read_set.into_partition_reads(catalog);

@@ -36,6 +36,8 @@ pub struct PreparedMutation {
     kind: MutationKind,
     query: PreparedQuery,
     returning: Vec<ScalarExpr>,
+    /// Whether `returning` reads every column, so that a further column can change the result.
+    returns_all_columns: bool,
 }
 
 #[derive(Debug)]
@@ -89,7 +91,10 @@ impl PreparedMutation {
         catalog: &Catalog,
         user: &str,
     ) -> SqlResult<Self> {
-        Ok(Self { table, kind, query: PreparedQuery::new(rows, finishing, catalog, user)?, returning })
+        let returned_columns: HashSet<usize> = returning.iter().flat_map(ScalarExpr::list_columns).collect();
+        let returns_all_columns = table.list_visible_columns().all(|(index, _)| returned_columns.contains(&index));
+        let query = PreparedQuery::new(rows, finishing, catalog, user)?;
+        Ok(Self { table, kind, query, returning, returns_all_columns })
     }
 
     /// See [`PreparedQuery::set_named_relations`].
@@ -157,6 +162,11 @@ impl Transaction {
         let rows = self.execute_query(&mutation.query, context, source).await?;
         self.resolve_clock_reads(context, source).await?;
         let item = &*mutation.table;
+        if mutation.returns_all_columns {
+            self.reads.lock().returned_tables.insert(item.id);
+        }
+        // The statement may write no row, and `ROLLBACK TO` may discard its writes.
+        self.reads.lock().inlined_relations.insert(item.id);
         match &mutation.kind {
             MutationKind::Insert(on_conflict) => {
                 let rows = fill_hidden_keys(item, rows);

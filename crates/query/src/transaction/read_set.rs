@@ -29,6 +29,8 @@ pub(super) struct ReadSet {
     views: BTreeSet<CollectionId>,
     /// The relations of which only the definition was read.
     pub(super) inlined_relations: BTreeSet<CollectionId>,
+    /// The tables of which a `RETURNING` clause read every column, as `*` and a whole-row reference do.
+    pub(super) returned_tables: BTreeSet<CollectionId>,
 }
 
 impl ReadSet {
@@ -88,9 +90,9 @@ impl ReadSet {
         self.views.iter().chain(&self.inlined_relations).copied().chain(self.list_tables())
     }
 
-    /// Returns the tables that were read directly, ascending, once for each of their partitions.
+    /// Returns the tables that were read directly, with repetitions.
     pub(super) fn list_tables(&self) -> impl Iterator<Item = CollectionId> {
-        self.tables.keys().map(|partition| partition.collection)
+        self.tables.keys().map(|partition| partition.collection).chain(self.returned_tables.iter().copied())
     }
 
     /// Returns a copy of the reads of each table partition of `catalog`.

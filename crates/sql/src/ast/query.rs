@@ -194,6 +194,8 @@ pub(crate) struct CommonTable {
     pub alias: Alias,
     pub query: Query,
     pub is_materialized: bool,
+    /// How often the rest of its query names it as a relation. It is not computed for the `WITH` of a write.
+    pub reference_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -43,10 +43,11 @@ const REGCLASS_NAME: &str = concat!(
     "coalesce((SELECT CASE WHEN ",
     class_is_visible!(),
     " THEN '' ELSE quote_ident(n.nspname) || '.' END || quote_ident(c.relname) FROM pg_catalog.pg_class c \
-     JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $1), $1::int8::text)"
+     JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = $1), \
+     CASE WHEN $1 = 0 THEN '-' ELSE $1::int8::text END)"
 );
-const REGNAMESPACE_NAME: &str =
-    "coalesce((SELECT quote_ident(nspname) FROM pg_catalog.pg_namespace WHERE oid = $1), $1::int8::text)";
+const REGNAMESPACE_NAME: &str = "coalesce((SELECT quote_ident(nspname) FROM pg_catalog.pg_namespace WHERE oid = $1), \
+     CASE WHEN $1 = 0 THEN '-' ELSE $1::int8::text END)";
 const REGPROC_NAME: &str = "coalesce((SELECT proname::text FROM pg_catalog.pg_proc WHERE oid = $1), \
      CASE WHEN $1 = 0 THEN '-' ELSE $1::int8::text END)";
 const ELEMENT_NAMES: &str = "CASE WHEN $1 IS NOT NULL THEN \
@@ -55,6 +56,8 @@ const REGCLASS_OID: &str = "(SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_cat
      ON n.oid = c.relnamespace WHERE parse_object_name($1) IN (ARRAY[n.nspname, c.relname]::text[], \
      CASE WHEN n.nspname = ANY (current_schemas(true)) THEN ARRAY[c.relname]::text[] END) \
      ORDER BY array_position(current_schemas(true), n.nspname) LIMIT 1)::regclass";
+/// The OID that a text spells, or NULL if it is a name.
+const NUMERIC_OID: &str = "(CASE WHEN $1 = '-' THEN '0' WHEN $1 ~ '^[0-9]+$' THEN $1 END)::oid";
 
 const MACROS: &[Macro] = &[
     define_function(&["to_regclass"], &[Text], 1, REGCLASS_OID),
@@ -218,6 +221,13 @@ impl Binder<'_> {
             }
             Some(_) => Ok(Some(ScalarExpr::new_null())),
             None if target == RegClass => {
+                // As in PostgreSQL, only the input function reads numbers, and a cast from `text` does not.
+                let number = match &value.expression {
+                    parameter @ ScalarExpr::Parameter(_) => {
+                        self.expand_macro(NUMERIC_OID, vec![Typed::new(parameter.clone(), Text)])?.expression
+                    }
+                    _ => ScalarExpr::new_null(),
+                };
                 let oid = self.expand_macro(REGCLASS_OID, vec![Typed::new(value.expression.clone(), Text)])?.expression;
                 let error = ScalarExpr::Error(SqlError::new(
                     SqlState::UNDEFINED_TABLE,
@@ -228,13 +238,16 @@ impl Binder<'_> {
                     ScalarExpr::new_null(),
                     error,
                 );
-                Ok(Some(ScalarExpr::Coalesce(vec![oid, missing])))
+                Ok(Some(ScalarExpr::Coalesce(vec![number, oid, missing])))
             }
             None => Err(SqlError::unsupported(format_args!("a cast to {target} of a name that is not a literal"))),
         }
     }
 
     fn resolve_object_oid(&mut self, text: &str, target: ScalarType) -> SqlResult<u32> {
+        if text == "-" {
+            return Ok(0);
+        }
         if let Ok(oid) = text.parse() {
             return Ok(oid);
         }

@@ -295,8 +295,10 @@ impl Binder<'_> {
             };
             let id = value.as_column().filter(|_| !prefers_right).unwrap_or_else(|| {
                 let id = self.allocate_column(true);
-                self.merged_columns.insert(id, value.clone());
-                condition.merged.push((id, right_value.unwrap_or(value)));
+                let merged =
+                    super::grouping::MergedColumn { fallback: value.clone(), value: right_value.unwrap_or(value) };
+                condition.merged.push((id, merged.value.clone()));
+                self.merged_columns.insert(id, merged);
                 id
             });
             merged_columns.push(ScopeColumn { name: name.clone(), id, scalar_type });

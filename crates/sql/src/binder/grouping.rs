@@ -18,6 +18,16 @@ fn build_grouping_error(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::GROUPING_ERROR, message)
 }
 
+/// The unused branch of the conditional around a field of a whole row. No statement can spell it.
+const ROW_FIELD_MARK: ScalarExpr = ScalarExpr::Coalesce(Vec::new());
+
+/// A column of `USING` in terms of the sides of its join.
+pub(super) struct MergedColumn {
+    pub value: ScalarExpr,
+    /// An equal expression that is read if `value` is no group key. Stored views can rely on the left side of an inner join.
+    pub fallback: ScalarExpr,
+}
+
 /// A key of a query with several grouping sets.
 pub(super) struct SetKey {
     pub id: ColumnId,
@@ -56,20 +66,38 @@ pub(super) fn are_equal_without_marks(left: &ScalarExpr, right: &ScalarExpr) -> 
     left == right || remove_marks(left) == remove_marks(right)
 }
 
+/// Returns the column of `expression` if it is a result of [`Binder::mark_row_field`].
+fn find_marked_row_field(expression: &ScalarExpr) -> Option<ColumnId> {
+    let ScalarExpr::If { condition, then, otherwise } = expression else { return None };
+    then.as_column().filter(|_| **condition == ScalarExpr::new_literal(true) && **otherwise == ROW_FIELD_MARK)
+}
+
 impl Binder<'_> {
     /// A cast to a wider integer changes no datum and so has no node, but it makes another key of grouping sets. In such
     /// a query, this marks the operand `value` with a conditional that lowering folds.
     pub(super) fn mark_integer_cast(&self, value: &mut Typed, target: ScalarType) {
         use ScalarType::{Int2, Int4, Int8};
         if matches!((value.scalar_type, target), (Int2, Int4 | Int8) | (Int4, Int8))
-            && self.frames.last().is_some_and(|frame| {
-                frame.has_grouping_sets && (frame.clause.allows_aggregates || frame.set_keys.is_empty())
-            })
+            && self.is_compared_with_set_keys()
             && !value.expression.list_columns().is_empty()
         {
             let target_oid = ScalarExpr::new_literal(i64::from(target.get_oid()));
             value.expression = ScalarExpr::new_if(ScalarExpr::new_literal(true), value.expression.take(), target_oid);
         }
+    }
+
+    /// Likewise marks a field of a whole row. If a primary key determines it, it keeps its value in every grouping set.
+    pub(super) fn mark_row_field(&self, mut field: Typed) -> Typed {
+        if self.is_compared_with_set_keys() {
+            field.expression = ScalarExpr::new_if(ScalarExpr::new_literal(true), field.expression, ROW_FIELD_MARK);
+        }
+        field
+    }
+
+    /// Returns whether the expression that is being bound is a key of several grouping sets, or can read one.
+    fn is_compared_with_set_keys(&self) -> bool {
+        let frame = self.frames.last().filter(|frame| frame.has_grouping_sets);
+        frame.is_some_and(|frame| frame.clause.allows_aggregates || frame.set_keys.is_empty())
     }
 
     /// If `value` is evaluated after a grouping with several sets and equals one of their keys, returns that key.
@@ -232,7 +260,9 @@ pub(super) struct Grouping<'a> {
     /// The keys if there are several grouping sets, so that any key can be NULL in the output.
     pub set_keys: &'a [SetKey],
     pub sets: &'a [ColumnSet],
-    pub merged_columns: &'a BTreeMap<ColumnId, ScalarExpr>,
+    pub merged_columns: &'a BTreeMap<ColumnId, MergedColumn>,
+    /// For each of `set_keys`, an unused identifier for its value as a field of a whole row.
+    pub row_field_keys: BTreeMap<ColumnId, ColumnId>,
 }
 
 impl Grouping<'_> {
@@ -251,7 +281,17 @@ impl Grouping<'_> {
             return Ok(());
         }
         // `replace_set_key` has found the keys that were written. Any other is read only if there is no alternative.
-        if self.has_sets() && !self.reads_ungrouped_column(expression) {
+        let is_row_field = |node: &ScalarExpr| find_marked_row_field(node).is_some();
+        if self.has_sets() && !self.reads_ungrouped_column(expression) && !expression.contains(is_row_field) {
+            return Ok(());
+        }
+        if let Some(id) = find_marked_row_field(expression).filter(|id| self.is_dependent_column(*id))
+            && let Some(&key_id) = self.row_field_keys.get(&id)
+        {
+            let field = std::mem::replace(expression, ScalarExpr::Column(key_id));
+            if self.keys.iter().all(|(key, _)| *key != key_id) {
+                self.keys.push((key_id, field));
+            }
             return Ok(());
         }
         let expanded = self.has_sets().then(|| expand_keys(expression, self.set_keys));
@@ -263,7 +303,8 @@ impl Grouping<'_> {
         }
         if let Some(id) = expression.as_column().filter(|id| self.input_columns.contains(id)) {
             let Some(merged) = self.merged_columns.get(&id) else { return self.add_dependent_column(id) };
-            *expression = merged.clone();
+            let is_grouped = self.keys.iter().any(|(_, key)| *key == merged.value);
+            *expression = if is_grouped { &merged.value } else { &merged.fallback }.clone();
             return self.rewrite(expression);
         }
         let mut result = Ok(());
@@ -305,20 +346,28 @@ impl Grouping<'_> {
         scalars.into_iter().try_for_each(|scalar| self.rewrite(scalar))
     }
 
-    /// Adds the ungrouped column `id` to the keys if the primary key of its table is grouped in every set.
-    fn add_dependent_column(&mut self, id: ColumnId) -> SqlResult<()> {
+    /// Returns whether the primary key of the table of column `id` is grouped in every set.
+    fn is_dependent_column(&self, id: ColumnId) -> bool {
         let is_grouped = |id: &ColumnId| match self.has_sets() {
             true => self.sets.iter().all(|set| set.contains(id)),
             false => self.keys.iter().any(|(key, _)| key == id),
         };
+        self.scope.relations.iter().any(|relation| {
+            relation.columns.iter().any(|column| column.id == id)
+                && relation.primary_key.as_ref().is_some_and(|key| key.iter().all(is_grouped))
+        })
+    }
+
+    /// Adds the ungrouped column `id` to the keys, or fails unless they determine it.
+    fn add_dependent_column(&mut self, id: ColumnId) -> SqlResult<()> {
+        if self.is_dependent_column(id) {
+            self.keys.push((id, ScalarExpr::Column(id)));
+            return Ok(());
+        }
         let owner = self.scope.relations.iter().find_map(|relation| {
             relation.columns.iter().find(|column| column.id == id).map(|column| (relation, column))
         });
         let name = match owner {
-            Some((relation, _)) if relation.primary_key.as_ref().is_some_and(|key| key.iter().all(is_grouped)) => {
-                self.keys.push((id, ScalarExpr::Column(id)));
-                return Ok(());
-            }
             Some((relation, column)) => format!("{}.{}", relation.name.name, column.name),
             None => {
                 self.scope.columns.iter().filter(|column| column.id == id).map(|column| column.name.as_str()).collect()

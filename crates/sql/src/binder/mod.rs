@@ -122,7 +122,7 @@ struct Binder<'a> {
     record_fields: BTreeMap<ColumnId, Vec<Column>>,
     record_types: record::RecordTypes,
     /// The value of each column that `USING` computes from the inputs of its join.
-    merged_columns: BTreeMap<ColumnId, ScalarExpr>,
+    merged_columns: BTreeMap<ColumnId, grouping::MergedColumn>,
     /// For a relation's alias and a column that it renames, the name of that column in the catalog.
     catalog_names: BTreeMap<(String, ColumnId), String>,
     /// The name and the value of each call of `set_config` in the select list so far.
@@ -326,7 +326,11 @@ impl<'a> Binder<'a> {
         if !node.is_correlated() {
             return self.share_node(node, columns);
         }
-        Ok(if node.is_volatile() { node.apply(Operator::Shared(self.lowering.allocate_local_id())) } else { node })
+        Ok(if node.is_volatile() {
+            node.apply(Operator::Shared(self.lowering.allocate_local_id()))
+        } else {
+            node.keep_tie_breakers(&columns)
+        })
     }
 
     /// Wraps `plan` in the shared plans that it needs.

@@ -72,7 +72,7 @@ impl Binder<'_> {
 
     pub(super) fn bind_row_field(&mut self, relation: &ObjectName, index: usize) -> SqlResult<Typed> {
         let column = self.resolve_relation(relation)?.columns[index].clone();
-        self.record_reference(column.id, column.scalar_type).map(|()| column.to_value())
+        self.record_reference(column.id, column.scalar_type).map(|()| self.mark_row_field(column.to_value()))
     }
 
     /// Binds `call` if it is one of the window functions that derive from ranks and counts.

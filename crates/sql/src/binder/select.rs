@@ -368,6 +368,8 @@ impl Binder<'_> {
             projection.computed[index].value.expression = ScalarExpr::Column(id);
             self.untyped_values.remove(&projection.computed[index].id);
         }
+        let set_key_ids = Vec::from_iter(self.get_frame().set_keys.iter().map(|key| key.id));
+        let row_field_keys = set_key_ids.into_iter().map(|id| (id, self.allocate_column(true))).collect();
         let frame = self.frames.last().expect("a query is bound inside its frame");
         let mut grouping = Grouping {
             scope: &frame.scope,
@@ -376,6 +378,7 @@ impl Binder<'_> {
             set_keys: &frame.set_keys,
             sets,
             merged_columns: &self.merged_columns,
+            row_field_keys,
         };
         let key_ids: Vec<_> = keys.iter().map(|key| key.id).collect();
         // Any other expression with the value of several keys reads the one of the first target.
@@ -386,7 +389,7 @@ impl Binder<'_> {
             }
         }
         // A column of `USING` that has the value of the right side also determines the left one.
-        for id in key_ids.iter().filter_map(|id| self.merged_columns.get(id)?.as_column()) {
+        for id in key_ids.iter().filter_map(|id| self.merged_columns.get(id)?.fallback.as_column()) {
             if sets.len() == 1 && grouping.keys.iter().all(|(key, _)| *key != id) {
                 grouping.keys.push((id, ScalarExpr::Column(id)));
             }

@@ -177,11 +177,12 @@ impl Binder<'_> {
             Definition::Correlated { table, is_recursive, frame_count, .. } => {
                 let (inner_frames, later_tables) =
                     (self.frames.split_off(frame_count), self.common_tables.split_off(index));
-                let instance =
+                let (node, columns) =
                     if is_recursive { self.bind_recursive_table(&table)? } else { self.bind_common_table(&table)? };
                 self.frames.extend(inner_frames);
                 self.common_tables.extend(later_tables);
-                Ok(Some(instance))
+                let node = if table.reference_count > 1 { node.keep_tie_breakers(&list_ids(&columns)) } else { node };
+                Ok(Some((node, columns)))
             }
             Definition::WorkingRow(working) => {
                 let (mut columns, mut values) = (Vec::new(), Vec::new());

@@ -198,6 +198,25 @@ impl Node {
         if predicates.is_empty() { self } else { self.apply(Operator::Filter(predicates)) }
     }
 
+    /// Returns an equivalent node whose copies choose the same rows among ties, whichever of `columns` each reader uses.
+    ///
+    /// A top-k or a window breaks ties by the columns that remain after pruning. So a filter that is always true reads all.
+    pub fn keep_tie_breakers(self, columns: &[ColumnId]) -> Self {
+        let mut has_ties = false;
+        self.visit(&mut |node| match node {
+            Self::Unary { operator: Operator::TopK(_) | Operator::Window(_), .. } => has_ties = true,
+            Self::Leaf { plan, .. } => plan.visit(&mut |operator| {
+                has_ties |= matches!(operator, RelationExpr::TopK { .. } | RelationExpr::Window { .. })
+            }),
+            _ => {}
+        });
+        let read_column = |id: &ColumnId| {
+            let is_null = ScalarExpr::new_is_null(ScalarExpr::Column(*id));
+            ScalarExpr::TrueOnError(Box::new(ScalarExpr::new_not(ScalarExpr::new_is_null(is_null))))
+        };
+        if has_ties { self.filter(columns.iter().map(read_column).collect()) } else { self }
+    }
+
     pub fn declare_order(self, order: RowOrder) -> Self {
         if order.columns.is_empty() { self } else { self.apply(Operator::Order(order)) }
     }

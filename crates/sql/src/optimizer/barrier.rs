@@ -4,15 +4,18 @@
 //! evaluates on a row that is discarded below it. That includes a timeout, so a predicate that can be slow stays above.
 
 use tidemark_expr::clock::uses_mz_now;
-use tidemark_expr::{Comparison, Function, JoinKind, RelationExpr, ScalarExpr};
+use tidemark_expr::{Comparison, ContextValue, Function, JoinKind, RelationExpr, ScalarExpr};
 
 use super::predicates::{Pushdown, has_conversion};
 use super::properties::trace_column;
 use super::scalar::{Constraint, is_constant};
+use crate::logical::gate::has_scalar;
 
 /// The largest literal that any function may get below a barrier. It covers usual patterns and lists, and bounds the work of
 /// `LIKE`, `btrim` or `@>` for each byte of a stored value.
 const MAX_LITERAL_BYTES: usize = 256;
+/// The most `= ANY(constant)` terms in one predicate below a barrier. It covers a search by several indexed columns.
+const MAX_ARRAY_SEARCH_COUNT: usize = 8;
 /// The functions whose work and result are bounded by the size of their first argument.
 const LOOKUP_FUNCTIONS: [&str; 4] = ["->", "?", "^@", "starts_with"];
 
@@ -37,8 +40,13 @@ impl Pushdown<'_> {
     }
 
     /// Returns a plan for the rows of the barrier around `input` that pass `predicates`.
-    pub(super) fn push_into_barrier(&mut self, input: RelationExpr, predicates: Vec<ScalarExpr>) -> RelationExpr {
+    pub(super) fn push_into_barrier(&mut self, input: RelationExpr, mut predicates: Vec<ScalarExpr>) -> RelationExpr {
         let is_single_scan = is_single_scan(&input);
+        if !is_single_scan && !is_gate_input(&input) {
+            // Outside a disjunction, a setting is lazy only in a subquery that may not be evaluated.
+            let disjunctions = predicates.iter_mut().filter(|predicate| matches!(predicate, ScalarExpr::Or(_)));
+            disjunctions.for_each(evaluate_settings_eagerly);
+        }
         let is_temporal = self.keeps_temporal_barriers && hides_rows_by_time(&input);
         let (pushed, remaining): (_, Vec<_>) = predicates.into_iter().partition(|predicate| match predicate {
             _ if self.pushes_only_keys => self.is_key_equality(&input, predicate),
@@ -50,8 +58,7 @@ impl Pushdown<'_> {
             _ => is_single_scan || is_cheap_predicate(predicate),
         });
         let plan = self.push_through_barrier(input, pushed, Self::push_predicates);
-        let keeps_barrier = self.keeps_barriers || (is_temporal && !remaining.is_empty());
-        if keeps_barrier { plan.add_barrier() } else { plan }.filter(remaining)
+        if self.keeps_barriers || is_temporal { plan.add_barrier() } else { plan }.filter(remaining)
     }
 
     /// Returns whether `predicate` equates a key column of `plan` with one or more constants.
@@ -171,18 +178,61 @@ impl Pushdown<'_> {
     }
 }
 
+/// Returns whether the barrier around `input` is that of a gate.
+fn is_gate_input(input: &RelationExpr) -> bool {
+    matches!(input, RelationExpr::BinaryJoin { kind: JoinKind::Semi, right, .. }
+        if matches!(**right, RelationExpr::LocalGet { arity: 0, .. }))
+}
+
 /// Returns whether the `input` of a barrier reads `mz_now()`, and the barrier is not that of a gate.
 fn hides_rows_by_time(input: &RelationExpr) -> bool {
-    let is_gate = matches!(input, RelationExpr::BinaryJoin { kind: JoinKind::Semi, right, .. }
-        if matches!(**right, RelationExpr::LocalGet { .. }));
-    let mut reads_clock = false;
-    input.visit(&mut |operator| reads_clock |= operator.list_scalars().into_iter().any(uses_mz_now));
-    reads_clock && !is_gate
+    has_scalar(input, uses_mz_now) && !is_gate_input(input)
+}
+
+/// Returns whether `plan` has a barrier over both a temporal filter and an expression that can reject a row.
+pub(super) fn has_partial_temporal_barrier(plan: &RelationExpr) -> bool {
+    let mut is_found = false;
+    plan.visit(&mut |operator| {
+        is_found |= matches!(operator, RelationExpr::Barrier { input }
+            if hides_rows_by_time(input) && has_scalar(input, ScalarExpr::can_reject_row));
+    });
+    is_found
+}
+
+/// Makes the undefined settings with which `predicate` compares columns fail the statement before it reads a row, as
+/// PostgreSQL's planner does. The comparisons then cannot fail, so they can pass a barrier.
+fn evaluate_settings_eagerly(predicate: &mut ScalarExpr) {
+    match predicate {
+        ScalarExpr::And(operands) | ScalarExpr::Or(operands) => operands.iter_mut().for_each(evaluate_settings_eagerly),
+        ScalarExpr::Call { function: Function::Compare(_), arguments }
+            if arguments.iter().any(|argument| argument.as_column().is_some()) =>
+        {
+            for argument in arguments {
+                if let ScalarExpr::Coalesce(operands) = &*argument
+                    && let Some(ScalarExpr::Context(ContextValue::Setting { name, .. })) = operands.first()
+                    && *argument == ScalarExpr::new_lazy_setting(name)
+                {
+                    *argument = ScalarExpr::Context(ContextValue::Setting { name: name.clone(), missing_ok: false });
+                }
+            }
+        }
+        _ => {}
+    }
 }
 
 /// Returns whether the work of `predicate` for one row is at most linear in the size of the statement and its constants.
 fn is_cheap_predicate(predicate: &ScalarExpr) -> bool {
-    is_cheap_operand(Constraint::from_predicate(predicate).map_or(predicate, |(subject, _)| subject))
+    count_array_searches(predicate).is_some_and(|count| count <= MAX_ARRAY_SEARCH_COUNT)
+}
+
+/// Returns how many constant arrays of any size `predicate` searches, or `None` if another part of it can be slow.
+fn count_array_searches(predicate: &ScalarExpr) -> Option<usize> {
+    match (predicate, Constraint::from_predicate(predicate)) {
+        (ScalarExpr::And(operands) | ScalarExpr::Or(operands), _) => operands.iter().map(count_array_searches).sum(),
+        _ if is_cheap_operand(predicate) => Some(0),
+        (_, Some((subject, Constraint::InArray(_)))) => is_cheap_operand(subject).then_some(1),
+        _ => None,
+    }
 }
 
 /// A constant is evaluated once for each execution, whatever the rows are.

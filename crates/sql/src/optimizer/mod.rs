@@ -3,9 +3,9 @@
 //! The result depends only on the plan and on the keys of the collections, which never change, so
 //! every replica of a view derives the same dataflow.
 //!
-//! An optimized plan has no `Barrier` and no n-ary `Join`: inner joins are left-deep trees of `BinaryJoin`, in
+//! An optimized query has no `Barrier`, and no plan has an n-ary `Join`: inner joins are left-deep trees of `BinaryJoin`, in
 //! execution order. Within the bounds of `growth`, each predicate sits on the lowest operator that has its columns. No
-//! operator produces a column that nothing reads or breaks ties by. `Let` identifiers are unique.
+//! operator produces a column that nothing reads. `Let` identifiers are unique.
 
 mod aggregates;
 mod barrier;
@@ -48,15 +48,23 @@ pub fn optimize(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
 }
 
 /// Like [`optimize`], for a plan that is maintained. Its gates store only the rows that fail.
+///
+/// It keeps the barriers that [`optimize_subscription`] does, unless an expression below one can reject a row. A predicate
+/// above the barrier can prevent that error in the stored stages of a view, whose later plans must have the same errors.
 pub fn optimize_dataflow(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
-    run_passes(plan, catalog, true, |pushdown, plan| pushdown.push_predicates(plan, Vec::new()))
+    let keeps_temporal_barriers = !barrier::has_partial_temporal_barrier(&plan);
+    optimize_maintained_plan(plan, keeps_temporal_barriers, catalog)
 }
 
-/// Like [`optimize_dataflow`], but keeps a `Barrier` between a temporal filter and the predicates that can be slow. In one
-/// filter they would be evaluated for rows that are not visible yet, and delay the progress of the subscription.
+/// Like [`optimize_dataflow`], but always keeps a `Barrier` between a temporal filter and the expressions that can be slow.
+/// Otherwise they would be evaluated for rows that are not visible yet, and delay the progress of the subscription.
 pub fn optimize_subscription(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
+    optimize_maintained_plan(plan, true, catalog)
+}
+
+fn optimize_maintained_plan(plan: RelationExpr, keeps_temporal_barriers: bool, catalog: &Catalog) -> RelationExpr {
     run_passes(plan, catalog, true, |pushdown, plan| {
-        pushdown.keeps_temporal_barriers = true;
+        pushdown.keeps_temporal_barriers = keeps_temporal_barriers;
         pushdown.push_predicates(plan, Vec::new())
     })
 }
@@ -93,7 +101,7 @@ fn run_passes(
     plan.visit_mut(&mut aggregates::align_collecting_aggregates);
     maps::postpone_all_maps(&mut plan, &gates);
     let plan = push(&mut predicates::Pushdown::new(catalog, &correlated_inputs), plan);
-    let mut plan = projections::prune_columns(plan, catalog);
+    let mut plan = projections::prune_columns(plan);
     plan.visit_mut(&mut simplify::simplify_operator);
     if narrows_gates && !gates.is_empty() {
         gates::narrow_gates(&mut plan, &gates);

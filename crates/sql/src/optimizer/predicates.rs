@@ -30,7 +30,7 @@ pub(super) struct Pushdown<'a> {
     pub(super) keeps_barriers: bool,
     /// Whether only equalities of key columns with constants pass a `Barrier`.
     pub(super) pushes_only_keys: bool,
-    /// Whether a `Barrier` over a temporal filter remains if a predicate stays above it.
+    /// Whether a `Barrier` over a temporal filter remains.
     pub(super) keeps_temporal_barriers: bool,
 }
 

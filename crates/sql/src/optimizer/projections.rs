@@ -1,17 +1,8 @@
 //! Projection pushdown: no operator computes, stores or transfers a column that nothing reads.
-//!
-//! Invariant: the rows that an operator chooses among ties do not depend on which of its columns are read, unless the
-//! rows differ only in several partial columns, which `ties` defines.
-
-mod ties;
 
 use std::collections::{BTreeSet, HashMap};
 
-use tidemark_catalog::Catalog;
 use tidemark_expr::{ColumnOrder, LocalId, RelationExpr, ScalarExpr, WindowExpr};
-
-use self::ties::PartialColumns;
-use super::properties::Analyzer;
 
 /// A sorted set of columns. The index of a column in it is its position after pruning.
 #[derive(Clone, Default)]
@@ -57,19 +48,13 @@ impl Demand {
 }
 
 /// Removes the unread columns below the root of `plan`, which has no n-ary `Join`.
-pub fn prune_columns(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
+pub fn prune_columns(plan: RelationExpr) -> RelationExpr {
     let columns: Vec<usize> = (0..plan.get_arity()).collect();
-    Pruner {
-        analyzer: Analyzer::new(catalog),
-        partial_columns: PartialColumns::new(&plan),
-        binding_demands: HashMap::new(),
-    }
-    .select_columns(plan, &columns)
+    Pruner::default().select_columns(plan, &columns)
 }
 
-struct Pruner<'a> {
-    analyzer: Analyzer<'a>,
-    partial_columns: PartialColumns,
+#[derive(Default)]
+struct Pruner {
     /// The columns that the references to each binding read.
     binding_demands: HashMap<LocalId, BTreeSet<usize>>,
 }
@@ -79,28 +64,12 @@ fn retain_indexes<T>(items: &mut Vec<T>, indexes: &[usize]) {
     items.retain(|_| next_index.next().is_some_and(|index| indexes.binary_search(&index).is_ok()));
 }
 
-impl Pruner<'_> {
-    /// Returns `needed` with the columns of `input` that decide its values among rows with equal `sort_columns`.
-    ///
-    /// Ties are broken by the whole row, from left to right. Columns after the last needed one, or after a unique key,
-    /// therefore decide nothing.
-    fn add_tie_breakers(&mut self, input: &RelationExpr, sort_columns: &[usize], needed: Demand) -> Demand {
-        let find_end = |columns: &[usize]| {
-            columns.iter().filter(|column| !sort_columns.contains(column)).max().map_or(0, |last| last + 1)
-        };
-        let key_end = self.analyzer.find_unique_key(input).map_or(usize::MAX, |key| find_end(&key));
-        let is_partial = self.partial_columns.list_flags(input);
-        Demand::new((0..find_end(&needed.0).min(key_end)).filter(|column| !is_partial[*column]).chain(needed.0))
-    }
-
+impl Pruner {
     /// Returns a plan that produces exactly `columns` of `plan`.
     fn select_columns(&mut self, mut plan: RelationExpr, columns: &[usize]) -> RelationExpr {
         if let RelationExpr::Project { input, columns: sources } = plan {
             let selected: Vec<usize> = columns.iter().map(|column| sources[*column]).collect();
             return self.select_columns(*input, &selected);
-        }
-        if let Some(indexes) = self.partial_columns.move_to_end(&mut plan, columns) {
-            return self.select_columns(plan.project(indexes), columns);
         }
         let produced = self.prune_operator(&mut plan, Demand::new(columns.iter().copied()));
         plan.project(produced.list_positions(columns))
@@ -139,10 +108,8 @@ impl Pruner<'_> {
             RelationExpr::Reduce { .. } => self.prune_reduce(plan, demand),
             RelationExpr::Window { .. } => self.prune_window(plan, demand),
             RelationExpr::TopK { input, group_key, order, .. } => {
-                let sort_columns =
-                    Vec::from_iter(order.iter().map(|item| item.column).chain(group_key.iter().copied()));
-                let needed = Demand::new(sort_columns.iter().copied().chain(demand.0));
-                let needed = self.add_tie_breakers(input, &sort_columns, needed);
+                let sorted = order.iter().map(|item| item.column);
+                let needed = Demand::new(sorted.chain(group_key.iter().copied()).chain(demand.0));
                 needed.remap_ordering(group_key, order);
                 self.prune_input(input, &needed.0);
                 needed
@@ -241,13 +208,13 @@ impl Pruner<'_> {
             return demand;
         }
         retain_indexes(functions, &kept);
-        let sort_columns: Vec<usize> =
-            order.iter().chain(&*peer_order).map(|item| item.column).chain(partition_key.iter().copied()).collect();
-        let arguments = functions.iter().flat_map(|function| function.list_scalars());
-        let mut needed = Demand::with_expressions(&[&sort_columns, passed].concat(), arguments);
-        if functions.iter().any(WindowExpr::follows_peer_order) {
-            needed = self.add_tie_breakers(input, &sort_columns, needed);
-        }
+        let columns: Vec<usize> = order
+            .iter()
+            .chain(&*peer_order)
+            .map(|item| item.column)
+            .chain(partition_key.iter().chain(passed).copied())
+            .collect();
+        let needed = Demand::with_expressions(&columns, functions.iter().flat_map(|function| function.list_scalars()));
         needed.remap_ordering(partition_key, order.iter_mut().chain(peer_order));
         needed.remap_expressions(functions.iter_mut().flat_map(|function| function.list_scalars_mut()));
         self.prune_input(input, &needed.0);

@@ -81,6 +81,7 @@ fn parse_completely<T>(text: &str, rule: impl FnOnce(&mut Parser<'_>) -> SqlResu
         collation_counts: collation::CollationCounts::default(),
         is_in_relation: false,
         is_stored: false,
+        reference_counts: Default::default(),
     };
     let result = rule(&mut parser)?;
     match parser.peek_kind() {
@@ -106,6 +107,8 @@ struct Parser<'a> {
     is_in_relation: bool,
     /// Whether the text is from the catalog. It keeps the forms that are refused although they are mostly correct.
     is_stored: bool,
+    /// For the name of each `WITH` query so far, how often it has been used as a relation since.
+    reference_counts: std::collections::BTreeMap<String, usize>,
 }
 
 impl<'a> Parser<'a> {

@@ -66,6 +66,9 @@ impl Parser<'_> {
             return Err(SqlError::unsupported("a locking clause (FOR UPDATE or FOR SHARE)")
                 .with_hint("Read-write transactions are serializable without locks."));
         }
+        for table in &mut query.with.tables {
+            table.reference_count = self.reference_counts[&table.alias.name] - table.reference_count;
+        }
         merge_nested_query(&mut query);
         Ok(query)
     }
@@ -90,7 +93,15 @@ impl Parser<'_> {
         }
         let query = *self.parse_subquery()?;
         self.refuse_keywords("WITH ...", &["search", "cycle"])?;
-        Ok(CommonTable { alias, query, is_materialized })
+        // `parse_query_after_with` replaces this count with its increase.
+        let reference_count = *self.reference_counts.entry(alias.name.clone()).or_default();
+        Ok(CommonTable { alias, query, is_materialized, reference_count })
+    }
+
+    fn count_reference(&mut self, name: &crate::ast::ObjectName) {
+        if let Some(count) = self.reference_counts.get_mut(&name.name).filter(|_| name.schema.is_none()) {
+            *count += 1;
+        }
     }
 
     fn parse_limits(&mut self, query: &mut Query) -> SqlResult<()> {
@@ -181,7 +192,9 @@ impl Parser<'_> {
             self.parse_list(|parser| parser.parse_parenthesized_list(Self::parse_column_expression))
                 .map(QueryBody::Values)
         } else if self.accept("table") {
-            Ok(Query::new_scan(self.parse_object_name()?, Vec::new()).body)
+            let name = self.parse_object_name()?;
+            self.count_reference(&name);
+            Ok(Query::new_scan(name, Vec::new()).body)
         } else {
             self.parse_subquery().map(QueryBody::Nested)
         }
@@ -336,6 +349,7 @@ impl Parser<'_> {
         }
         let alias = self.parse_alias()?;
         self.refuse_keywords("", &["tablesample"])?;
+        self.count_reference(&name);
         Ok(TableRef::Named { name, alias })
     }
 }

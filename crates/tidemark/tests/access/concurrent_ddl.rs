@@ -130,3 +130,24 @@ async fn a_write_does_not_commit_once_a_name_that_its_transaction_used_means_ano
         }
     }
 }
+
+#[tokio::test]
+async fn a_blind_write_depends_on_the_definition_that_it_used() {
+    let cluster = TestCluster::start_small();
+    let (client, operator) = (cluster.connect(0).await, cluster.connect(0).await);
+    query_rows(&operator, "CREATE TABLE audit (id int)").await;
+    let (add_column, drop_table) = ("ALTER TABLE events ADD note text", "DROP TABLE events");
+    for (statement, concurrent_ddl, expected) in [
+        ("INSERT INTO events VALUES (1, 2) RETURNING *", add_column, Some("40001")),
+        ("INSERT INTO events VALUES (1, 2) RETURNING to_jsonb(events)", add_column, Some("40001")),
+        ("INSERT INTO events VALUES (1, 2) RETURNING id", add_column, None),
+        ("INSERT INTO events VALUES (1, 2)", add_column, None),
+        ("INSERT INTO events SELECT 1, 2 LIMIT 0", drop_table, Some("42P01")),
+        ("SAVEPOINT s; INSERT INTO events VALUES (1, 2); ROLLBACK TO s", drop_table, Some("42P01")),
+    ] {
+        query_rows(&operator, "DROP TABLE IF EXISTS events; CREATE TABLE events (id int, kind int)").await;
+        query_rows(&client, &format!("BEGIN; {statement}; INSERT INTO audit VALUES (1)")).await;
+        query_rows(&operator, concurrent_ddl).await;
+        assert_eq!(fetch_result(&client, "COMMIT").await.err().as_deref(), expected, "{statement}");
+    }
+}

@@ -15,6 +15,8 @@ const DEFINITIONS: [&str; 4] = [
     "SELECT id, amount, memo FROM invoices WHERE due < mz_now()",
 ];
 const FILTER_DEFINITION: &str = "SELECT id, amount, memo FROM invoices WHERE account = 1";
+/// It takes minutes for the hidden row.
+const SLOW_EXPRESSION: &str = "ltrim(CASE WHEN amount = 700 THEN repeat('ü', 900000) END, repeat('ö', 900000) || 'ü')";
 
 /// Returns a cluster with the connections of a superuser and of `customer`.
 async fn start_cluster() -> (TestCluster, Client, Client) {
@@ -42,18 +44,20 @@ async fn define_view(superuser: &Client, definition: &str) {
 async fn a_slow_predicate_sees_no_hidden_row() {
     let (_cluster, superuser, customer) = start_cluster().await;
     query_rows(&customer, "SET statement_timeout = '10s'").await;
-    // It takes minutes for the hidden row.
-    let trimmed = "ltrim(CASE WHEN amount = 700 THEN repeat('ü', 900000) END, repeat('ö', 900000) || 'ü')";
     for definition in DEFINITIONS.into_iter().chain([FILTER_DEFINITION]) {
         define_view(&superuser, definition).await;
         for query in [
-            format!("SELECT count(*) FROM own WHERE {trimmed} = 'x'"),
-            format!("SELECT count(id) FROM (VALUES ('x'), ('y')) t (x) LEFT JOIN own ON id = 2 AND {trimmed} = x"),
+            format!("SELECT count(*) FROM own WHERE {SLOW_EXPRESSION} = 'x'"),
+            format!(
+                "SELECT count(id) FROM (VALUES ('x'), ('y')) t (x) LEFT JOIN own ON id = 2 AND {SLOW_EXPRESSION} = x"
+            ),
         ] {
             let sql = format!("INSERT INTO receipts VALUES (1); {query}");
             assert_eq!(fetch_result(&customer, &sql).await, Ok(vec!["0".into()]), "{query} over {definition}");
         }
-        for predicate in [format!("{trimmed} IS NULL"), format!("coalesce(length({trimmed}), 0) < mz_now()")] {
+        for predicate in
+            [format!("{SLOW_EXPRESSION} IS NULL"), format!("coalesce(length({SLOW_EXPRESSION}), 0) < mz_now()")]
+        {
             let subscribe = format!("SUBSCRIBE (SELECT id FROM own WHERE {predicate})");
             let rows =
                 query_rows(&customer, &format!("BEGIN; DECLARE c CURSOR FOR {subscribe}; FETCH 1 c; ROLLBACK")).await;
@@ -61,6 +65,45 @@ async fn a_slow_predicate_sees_no_hidden_row() {
         }
         let plan = query_rows(&customer, "EXPLAIN SELECT memo FROM own WHERE id = 1").await.join("\n");
         assert!(plan.contains("public.invoices lookup by (id)"), "{plan}");
+    }
+}
+
+#[tokio::test]
+async fn a_slow_expression_of_a_materialized_view_sees_no_hidden_row() {
+    let (_cluster, superuser, customer) = start_cluster().await;
+    query_rows(&superuser, "CREATE SCHEMA lab; GRANT ALL ON SCHEMA lab TO customer").await;
+    query_rows(&customer, "SET statement_timeout = '10s'").await;
+    let computed_filter = "SELECT id, amount, memo FROM invoices WHERE account::text::int = 1";
+    for definition in DEFINITIONS.into_iter().chain([FILTER_DEFINITION, computed_filter]) {
+        define_view(&superuser, definition).await;
+        for (query, partition_count) in [
+            (format!("SELECT id FROM own WHERE {SLOW_EXPRESSION} IS NULL"), 1),
+            (format!("SELECT id FROM own WHERE {SLOW_EXPRESSION} IS NULL"), 3),
+            (format!("SELECT rank() OVER (PARTITION BY {SLOW_EXPRESSION}) FROM own"), 3),
+        ] {
+            let view = format!("CREATE MATERIALIZED VIEW lab.probe WITH (PARTITIONS = {partition_count}) AS {query}");
+            query_rows(&customer, &view).await;
+            let result = fetch_result(&customer, "TABLE lab.probe").await;
+            assert_eq!(result, Ok(vec!["1".into()]), "{view} over {definition}");
+            query_rows(&customer, "DROP MATERIALIZED VIEW lab.probe").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_disjunction_of_comparisons_passes_a_barrier() {
+    let (_cluster, superuser, customer) = start_cluster().await;
+    define_view(&superuser, DEFINITIONS[0]).await;
+    query_rows(&superuser, "CREATE INDEX ON invoices (memo)").await;
+    let long_list = format!("'{{{}1}}'", "3,".repeat(300));
+    for predicate in
+        [format!("memo = 'x' OR id = ANY({long_list})"), "id = 1 OR memo = current_setting('app.memo')".into()]
+    {
+        let query = format!("SELECT id FROM own WHERE {predicate}");
+        assert_eq!(query_rows(&customer, &format!("SET app.memo = 'x'; {query}")).await, ["1"]);
+        let plan = query_rows(&customer, &format!("EXPLAIN {query}")).await.join("\n");
+        assert!(plan.contains("public.invoices") && !plan.contains("public.invoices scan"), "{plan}");
+        assert!(plan.contains("(memo)"), "{plan}");
     }
 }
 

@@ -9,7 +9,12 @@ SELECT to_json(s)::text, to_jsonb(s)::text FROM (SELECT max(id), max(mass) FROM 
 SELECT jsonb_agg(DISTINCT s)::text, json_agg(DISTINCT s)::text FROM (SELECT zone, -fee fee FROM parcels, generate_series(1, 2)) s;
 SELECT id, zone, mass + 1, (SELECT fee), count(*) FROM parcels GROUP BY id, CUBE (zone);
 SELECT mass FROM parcels GROUP BY ROLLUP (id, zone);
+SELECT zone, to_jsonb(parcels)::text, row_to_json(parcels)::text, jsonb_agg(parcels)::text FROM parcels GROUP BY id, CUBE (zone, mass);
+SELECT zone, to_jsonb(parcels)::text, grouping(to_jsonb(parcels)) FROM parcels GROUP BY id, CUBE (zone, to_jsonb(parcels));
 SELECT id::text FROM parcels JOIN tariffs USING (id);
+SELECT id::text FROM parcels JOIN tariffs USING (id) GROUP BY parcels.id, tariffs.id;
+SELECT id::text FROM parcels JOIN tariffs USING (id) GROUP BY ROLLUP (tariffs.id);
 SELECT id::text FROM parcels LEFT JOIN tariffs USING (id);
 SELECT fee::text, count(*) FROM parcels JOIN tariffs USING (fee) GROUP BY fee;
+SELECT sum(fee::float8 / 7 ORDER BY repeat(zone, 100000), id) FROM parcels, generate_series(1, 45);
 INSERT INTO parcels VALUES (5, 'west', 1, 2);

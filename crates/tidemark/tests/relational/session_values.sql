@@ -39,3 +39,4 @@ SELECT id < 5 OR current_setting('app.unset') = 'on' FROM events;
 SELECT CASE WHEN id > 1 THEN current_setting('app.unset') END FROM events;
 CREATE TABLE audits (id int, depot text DEFAULT coalesce(current_setting('app.depot', true), current_setting('app.unset')));
 INSERT INTO audits (id) VALUES (1) RETURNING depot;
+WITH e AS MATERIALIZED (SELECT DISTINCT id, id::text AS label FROM events) SELECT id FROM e WHERE id < 5 OR label = current_setting('app.unset');

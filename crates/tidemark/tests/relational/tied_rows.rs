@@ -1,4 +1,4 @@
-//! The row that is chosen among ties does not depend on which of its columns are read.
+//! The choice among tied rows when only some of their columns are read.
 
 use crate::common::{TestCluster, query_rows};
 
@@ -11,32 +11,56 @@ async fn all_readers_of_a_subquery_see_the_same_tied_row() {
     query_rows(&client, schema).await;
     for template in [
         "SELECT bidder, fee FROM bids WHERE lot = LOT ORDER BY price LIMIT 1",
-        "SELECT bidder * 2 AS bidder, fee FROM bids WHERE lot = LOT ORDER BY price LIMIT 1 OFFSET 1",
-        "SELECT (SELECT b.id FROM bids b WHERE b.bidder = bids.bidder) AS bidder, fee FROM bids WHERE lot = LOT
+        "SELECT bidder * lot AS bidder, fee FROM bids WHERE lot = LOT ORDER BY price LIMIT 1 OFFSET 1",
+        "SELECT (SELECT b.bidder FROM bids b WHERE b.id = bids.id) AS bidder, fee FROM bids WHERE lot = LOT
             ORDER BY price LIMIT 1",
         "SELECT DISTINCT ON (lot) bidder, fee FROM bids WHERE lot = LOT ORDER BY lot, price",
         "SELECT bidder, fee FROM (SELECT *, row_number() OVER (ORDER BY price) n FROM bids WHERE lot = LOT) b WHERE n = 1",
         "SELECT first_value(bidder) OVER w AS bidder, first_value(fee) OVER w AS fee FROM bids WHERE lot = LOT
             WINDOW w AS (ORDER BY price)",
+        "SELECT (SELECT b.bidder FROM bids b WHERE b.fee = bids.fee) AS bidder,
+            (SELECT b.fee FROM bids b WHERE b.bidder = bids.bidder) AS fee FROM bids WHERE lot = LOT ORDER BY price LIMIT 1",
+        "SELECT sum(bidder / lot) AS bidder, sum(fee / lot) AS fee FROM bids WHERE lot = LOT
+            GROUP BY id ORDER BY min(price) LIMIT 1",
+        "SELECT bidder, fee FROM (SELECT price, bidder / lot AS bidder, fee / lot AS fee FROM bids WHERE lot = LOT
+            UNION ALL VALUES (7, 0, 0) ORDER BY price LIMIT 2) b ORDER BY price LIMIT 1",
+        "SELECT * FROM (SELECT b.bidder, a.fee FROM (SELECT fee, id, price FROM bids) a
+            LEFT JOIN bids b USING (id) ORDER BY a.price LIMIT 1) f WHERE bidder >= LOT",
     ] {
-        query_rows(&client, &format!("CREATE VIEW best AS {}", template.replace("LOT", "1"))).await;
-        let expected = query_rows(&client, "SELECT DISTINCT * FROM best").await;
-        let read_separately = "SELECT (SELECT max(bidder) FROM best) AS bidder, (SELECT max(fee) FROM best) AS fee";
         let correlated = template.replace("LOT", "o.id");
+        let read_separately = "SELECT (SELECT max(bidder) FROM best) AS bidder, (SELECT max(fee) FROM best) AS fee";
         for query in [
-            read_separately.to_owned(),
             format!("SELECT l.* FROM bids o, LATERAL (WITH best AS ({correlated}) {read_separately}) l WHERE o.id = 1"),
             format!(
                 "SELECT max(l.bidder) AS bidder, max(l.fee) AS fee FROM bids o,
-                    LATERAL (SELECT bidder, fee FROM ({correlated}) best GROUP BY GROUPING SETS (bidder, fee)) l"
+                    LATERAL (SELECT bidder, fee FROM ({correlated}) best GROUP BY GROUPING SETS (bidder, fee)) l
+                    WHERE o.id = 1"
             ),
         ] {
-            assert_eq!(query_rows(&client, &query).await, expected, "{query}");
             query_rows(&client, &format!("CREATE MATERIALIZED VIEW stored AS {query}")).await;
-            assert_eq!(query_rows(&client, "TABLE stored").await, expected, "{query}");
+            for sql in [&query, "TABLE stored"] {
+                let rows = query_rows(&client, sql).await;
+                assert!(["3|20", "2|10", "1|30"].iter().any(|bid| rows == [*bid]), "{rows:?} from {sql} of {query}");
+            }
             query_rows(&client, "DROP MATERIALIZED VIEW stored").await;
         }
-        query_rows(&client, "DROP VIEW best").await;
+    }
+}
+
+/// The stored stages of a view break ties in this way, and its later plans must have the same rows.
+#[tokio::test]
+async fn a_single_reader_breaks_ties_only_by_the_columns_that_it_reads() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    let schema = "CREATE TABLE bids (id int, lot int, fee int); INSERT INTO bids VALUES (1, 1, 20), (2, 1, 10)";
+    query_rows(&client, schema).await;
+    for query in [
+        "SELECT fee FROM (SELECT DISTINCT ON (lot) * FROM bids) b",
+        "SELECT l.* FROM bids o, LATERAL (WITH b AS (SELECT * FROM bids WHERE lot = o.id LIMIT 1) SELECT fee FROM b) l",
+    ] {
+        query_rows(&client, &format!("CREATE MATERIALIZED VIEW stored WITH (PARTITIONS = 2) AS {query}")).await;
+        assert_eq!(query_rows(&client, "TABLE stored").await, ["10"], "{query}");
+        query_rows(&client, "DROP MATERIALIZED VIEW stored").await;
     }
 }
 
@@ -54,12 +78,19 @@ async fn an_unread_column_raises_no_error_as_a_tie_breaker() {
         "WITH shared AS (TABLE typed) TABLE shared UNION ALL TABLE shared",
         "SELECT (SELECT value FROM fields), lower(name) AS name, priority FROM fields",
         "SELECT sum(value::int), min(lower(name)) AS name, min(priority) AS priority FROM fields GROUP BY value",
+        "SELECT 2147483647 + length(name), lower(name) AS name, priority FROM fields",
+        "SELECT jsonb_object_agg(nullif(name, name), 1), min(lower(name)) AS name, min(priority) AS priority
+            FROM fields GROUP BY value",
+        "SELECT mz_now(), lower(name) AS name, priority FROM fields",
     ] {
         for query in [
             format!("SELECT name FROM (SELECT * FROM ({input}) i ORDER BY priority LIMIT 1) f"),
             format!("SELECT DISTINCT first_value(name) OVER (ORDER BY priority) FROM ({input}) i"),
         ] {
             assert_eq!(query_rows(&client, &query).await, ["a"], "{query}");
+            query_rows(&client, &format!("CREATE MATERIALIZED VIEW stored AS {query}")).await;
+            assert_eq!(query_rows(&client, "TABLE stored").await, ["a"], "{query}");
+            query_rows(&client, "DROP MATERIALIZED VIEW stored").await;
         }
     }
 }

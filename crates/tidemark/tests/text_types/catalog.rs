@@ -57,3 +57,15 @@ async fn assert_same_copy_output(servers: &Servers, query: &str, format: &str) {
     }
     assert_eq!(outputs[0], outputs[1]);
 }
+
+#[tokio::test]
+async fn a_regclass_parameter_accepts_an_oid() {
+    let servers = Servers::start().await;
+    for value in ["'0'", "'pg_type'", "'4000000000'", "'-'", "NULL"] {
+        let sql = format!("PREPARE p AS SELECT $1::regclass::text, $1::regclass; EXECUTE p ({value}); DEALLOCATE p");
+        assert_eq!(query_rows(&servers.tidemark, &sql).await, query_rows(&servers.postgres, &sql).await, "{value}");
+    }
+    let oid = query_rows(&servers.tidemark, "SELECT 'pg_type'::regclass::oid").await.remove(0);
+    let row = servers.tidemark.query_one("SELECT $1::regclass::text", &[&oid]).await.unwrap();
+    assert_eq!(row.get::<_, &str>(0), "pg_type");
+}

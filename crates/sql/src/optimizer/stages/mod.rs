@@ -156,7 +156,11 @@ impl Planner<'_> {
                 self.budget.charge_plan(&value.plan)?;
                 value.clone()
             }
-            Map { input, .. } | Filter { input, .. } | Project { input, .. } | FlatMap { input, .. } => {
+            Map { input, .. }
+            | Filter { input, .. }
+            | Project { input, .. }
+            | FlatMap { input, .. }
+            | Barrier { input } => {
                 let input = self.plan_fragment(input)?;
                 self.plan_row_operator(plan, input)?
             }
@@ -173,7 +177,7 @@ impl Planner<'_> {
                 let input = self.plan_fragment(input)?;
                 return self.plan_grouping(plan, input);
             }
-            System { .. } | Recursive { .. } | Join { .. } | Barrier { .. } => return None,
+            System { .. } | Recursive { .. } | Join { .. } => return None,
         };
         fragment.can_fail |= can_operator_fail(plan, self.catalog);
         Some(fragment)

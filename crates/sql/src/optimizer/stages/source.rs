@@ -20,6 +20,20 @@ fn build_range_test(key: Vec<ScalarExpr>, route: Option<RouteId>) -> ScalarExpr 
     ScalarExpr::new_call(Function::IsInRange(HashRange::ALL, route), key)
 }
 
+/// Returns whether the test of `key` applies directly to the rows of `source`.
+///
+/// A computed key can be slow, so it must not see the rows that a view hides. Its test follows the other predicates of a
+/// collection, and stays above a barrier.
+fn is_leaf(source: &RelationExpr, key: &[ScalarExpr]) -> bool {
+    let is_computed = || key.iter().any(|part| part.as_column().is_none());
+    match source {
+        RelationExpr::Get { .. } | RelationExpr::Values { .. } => true,
+        RelationExpr::Filter { input, .. } => matches!(**input, RelationExpr::Get { .. }) && is_computed(),
+        RelationExpr::Barrier { .. } => is_computed(),
+        _ => false,
+    }
+}
+
 impl Planner<'_> {
     /// Calls `visitor` with each leaf of `source`, and with `key` in terms of that leaf. Fails if one part of the key
     /// gets too large, or all its copies exceed the budget.
@@ -30,11 +44,11 @@ impl Planner<'_> {
         visitor: &mut impl FnMut(&mut RelationExpr, Vec<ScalarExpr>),
     ) -> Option<()> {
         self.budget.charge_expressions(&key)?;
+        if is_leaf(source, &key) {
+            visitor(source, key);
+            return Some(());
+        }
         match source {
-            RelationExpr::Get { .. } | RelationExpr::Values { .. } => {
-                visitor(source, key);
-                return Some(());
-            }
             RelationExpr::Project { columns, .. } => {
                 key.iter_mut().for_each(|part| part.map_columns(|column| columns[column]));
             }
