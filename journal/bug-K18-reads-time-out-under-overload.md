@@ -6,6 +6,8 @@
 
 **Cause,** by reading. Probably C4: overloaded views fall behind without bound, and each dashboard reads one of them.
 
-**Tried.** Nothing yet. The case needs many machines; the test of C4 shows the suspected cause on one.
+**Tried.** The fix of C4 ends the outage after the load. In one run on a busy machine, 150 views on one core got 100,000 changes/s for 130 s.
+There were 27 rebuilds, and no view lagged 20 s after the driver had ended. During the load 97 % of the dashboards still failed: pacing ignores lagging
+views, so nothing slows the writers. The case on many machines was not repeated.
 
 **Test.** None: no script shows it on one machine.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. Work that is behind runs at background priority, and a view that is behind processes every timestamp.
 
-**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
+**Tried.** Since the fix of C4, a view abandons a backlog that exceeds the resume history. The priorities are unchanged, and the 10,000 streams were not run again.
 
 **Test.** None: no script shows it on one machine.
