@@ -74,6 +74,11 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
+    /// Returns the time of the last cut that this leader has built or inherited.
+    pub(crate) fn get_last_cut(&self) -> Timestamp {
+        self.last_cut
+    }
+
     pub(crate) fn new(config: &Config, state: &State, now_ms: u64) -> Self {
         let mut leader = Self {
             config: config.clone(),

@@ -169,7 +169,7 @@ impl LeaderTerm {
                 }
             }
             let (wall_clock_ms, now_ms) = (self.read_wall_clock_ms(), coordinator.get_now_ms());
-            let command = self.build_command(wall_clock_ms, now_ms);
+            let command = self.build_command(wall_clock_ms, now_ms)?;
             let is_applied = coordinator.machine.propose(self.term, rmp_serde::to_vec_named(&command)?.into()).await?;
             anyhow::ensure!(is_applied, "another command preceded the cut at {}", command.cut.timestamp);
             metrics::counter!("tidemark_cuts_total").increment(1);
@@ -188,8 +188,14 @@ impl LeaderTerm {
         }
     }
 
-    fn build_command(&self, wall_clock_ms: u64, now_ms: u64) -> Command {
+    fn build_command(&self, wall_clock_ms: u64, now_ms: u64) -> anyhow::Result<Command> {
         let (mut leader, state) = (self.leader.lock(), self.coordinator.state.read());
+        // After a pause, this node can apply the cuts of a later term before this one has ended.
+        anyhow::ensure!(
+            leader.get_last_cut() == state.last_cut,
+            "another leader has committed the cut at {}",
+            state.last_cut
+        );
         let epoch = Some(self.get_epoch());
         let results_version = (state.lineage.get_epoch() != epoch).then(tidemark_runtime::format_results_version);
         let command = Command { epoch, results_version, ..leader.build_command(&state, wall_clock_ms, now_ms) };
@@ -198,7 +204,7 @@ impl LeaderTerm {
         if leader.has_plan_requests() {
             self.has_plan_requests.notify_one();
         }
-        command
+        Ok(command)
     }
 
     async fn plan_requested_views(&self) -> anyhow::Result<()> {
