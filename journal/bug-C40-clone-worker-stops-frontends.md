@@ -1,6 +1,6 @@
 # C40: one start of a clone's ingest worker stops the original's frontends
 
-**Found by** the tester of operators' procedures.
+**Partly open. Found by** the tester of operators' procedures.
 
 **How it showed.** The worker was started with the original's `--coordinators`. All frontends exited with "the coordinators have lost cuts"
 until the original's worker of that name restarted.
@@ -12,6 +12,10 @@ checked its own directory against this history, so the sender has another direct
 
 **Rejected.** The status alone: coordinators on old copies list every node as up, and would ignore the real evidence.
 
-**Cost.** One field of a message. If the original's worker is down at that moment, the report counts, because a rollback looks the same.
+**Still open.** The report counts while the original's worker is down, or has not yet reported to a new leader, because a rollback looks the same.
+A tester showed the latter with a pause of 0.9 s during a failover (`clone_report_counts_after_failover.py` in `tests/known_issues`). Waiting for the node timeout
+would end it, but would let frontends serve a rolled-back catalog for 2 s longer.
+
+**Cost.** One field of a message.
 
 **Test.** `a_worker_of_a_clone_does_not_stop_the_frontends_of_the_original` in `fencing`.

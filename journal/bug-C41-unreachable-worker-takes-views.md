@@ -10,7 +10,8 @@
 
 **Rejected.** A worker that dials itself does not notice a firewall. Exiting would turn a short partition into a dead node.
 
-**Cost.** One request and one handshake before a registration. An address that leads to another node of the deployment passes, and a firewall that
-admits only the coordinators is K20.
+**Wrong guess.** The first fix accepted any node of the deployment at that address. A tester copied another worker's `--advertise`, so the name is now compared.
+
+**Cost.** Two requests before a registration. A firewall that admits only the coordinators is K20.
 
 **Test.** `a_worker_joins_only_once_its_address_is_reachable` in `fencing`.

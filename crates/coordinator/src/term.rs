@@ -10,8 +10,10 @@ use tidemark_consensus::Term;
 use tidemark_protocol::control::{
     CommitDecision, ControlRequest, ControlResponse, FeedEvent, FeedMessage, NodeReport, RequestId, WitnessReport,
 };
+use tidemark_protocol::node::NodeHealth;
 use tidemark_repr::{NodeId, SqlError, SqlState, Timestamp};
 use tidemark_runtime::timing::WARNING_INTERVAL;
+use tidemark_runtime::{RpcClient, Service};
 use tidemark_timeline::{OracleValue, get_closed_timestamp};
 use tokio::sync::{Notify, watch};
 
@@ -306,9 +308,9 @@ impl LeaderTerm {
             }
             ControlRequest::AdvanceTimeline(timestamp) => self.advance_timeline(timestamp).await,
             ControlRequest::ProbeAddress(address) => {
-                let result =
-                    self.coordinator.network.connect::<(), ()>(&address, tidemark_runtime::Service::Health).await;
-                Some(ControlResponse::Probed(result.map(drop).map_err(|error| error.to_string())))
+                let client = RpcClient::<(), NodeHealth>::new(&self.coordinator.network, &address, Service::Health);
+                let name = client.call(()).await.map(|health| health.name);
+                Some(ControlResponse::Probed(name.map_err(|error| error.to_string())))
             }
             ControlRequest::ReportLostCut { request_id, name, seen, is_registered } => {
                 // If the registered process accepts this history, the sender has another directory, such as a clone's.

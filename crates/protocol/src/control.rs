@@ -262,8 +262,8 @@ pub enum ControlResponse {
         /// Whether an earlier copy may have been applied, and its result discarded.
         is_forgotten: bool,
     },
-    /// Whether a node has answered at the probed address.
-    Probed(Result<(), String>),
+    /// The name of the node at the probed address, or why none has answered.
+    Probed(Result<String, String>),
 }
 
 /// The leader's view of a deployment.

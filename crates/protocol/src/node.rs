@@ -83,6 +83,8 @@ pub struct CoordinatorList {
 /// A node's answer on `Service::Health`.
 #[derive(Serialize, Deserialize)]
 pub struct NodeHealth {
+    /// The name of the node that answers.
+    pub name: String,
     /// Why the node is not ready, if it is not.
     pub unready_reason: Option<String>,
     /// The bucket counts of each latency histogram, by name.

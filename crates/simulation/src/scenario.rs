@@ -22,6 +22,8 @@ const SPARE_WORKER_COUNT: usize = 60;
 const RELAY_PROBABILITY: f64 = 0.03;
 /// Twice the 8 MiB that logs leave free, so that they compete with the history of a run for the rest.
 const SMALL_DISK_BYTES: u64 = 16 << 20;
+/// It leaves about 1 MiB beside the files, which is too little for the archives of a run.
+const TINY_DISK_BYTES: u64 = 10 << 20;
 
 /// Each role with a flag and its unusual values.
 const FLAG_CHOICES: &[(&str, &str, &[&str])] = &[
@@ -114,7 +116,7 @@ impl Scenario {
             frontend_count: choose_value(&[2, 2, 3]),
             serving_count: choose_value(&[0, 0, 0, 1, 2, 4]),
         };
-        let environment = Config {
+        let mut environment = Config {
             network_delay: build_stalls(choose_value(&[(0.0, 0), (0.3, 1), (1.0, 3), (0.02, 20)])),
             window_bytes: choose_value(&[16 << 10, 1 << 20]),
             sync_delay: build_stalls(choose_value(&[(0.0, 0), (1.0, 1), (1.0, 10), (0.02, 100)])),
@@ -146,6 +148,11 @@ impl Scenario {
             ..defaults.workload
         };
         let has_repartitioning = rand::random_bool(0.3);
+        let needs_archives =
+            exceeds_history_budget || has_repartitioning || has_fault([FaultKind::Replacement, FaultKind::Restore]);
+        if !needs_archives && environment.free_disk_bytes == SMALL_DISK_BYTES {
+            environment.free_disk_bytes = TINY_DISK_BYTES;
+        }
         let schedule = if has_repartitioning { add_repartitioning(defaults.schedule) } else { defaults.schedule };
         Self { environment, topology, node_flags, exceeds_history_budget, workload, schedule }
     }

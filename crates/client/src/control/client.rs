@@ -347,11 +347,12 @@ impl ControlClient {
         }
     }
 
-    /// Waits until the leader can dial `address`. A worker that others cannot reach would take views and logs out of service.
-    pub async fn wait_until_reachable(&self, address: &str) {
+    /// Waits until the leader finds the node `name` at `address`. A worker that others cannot reach would take views and logs out of service.
+    pub async fn wait_until_reachable(&self, name: &str, address: &str) {
         loop {
             let error = match self.call_leader(&ControlRequest::ProbeAddress(address.into())).await {
-                Ok(ControlResponse::Probed(Ok(()))) => return,
+                Ok(ControlResponse::Probed(Ok(found))) if found == name => return,
+                Ok(ControlResponse::Probed(Ok(found))) => format!("the address leads to {found}"),
                 Ok(ControlResponse::Probed(Err(error))) => error,
                 Ok(response) => build_protocol_error(&response).to_string(),
                 Err(error) => error.to_string(),

@@ -307,7 +307,8 @@ fn node_messages_keep_their_bytes() {
         former_addresses: vec!["b".into()],
     });
     let deployment = Deployment { deployment_id: "d".into(), coordinator_addresses: vec!["a".into()] };
-    let health = NodeHealth { unready_reason: Some("r".into()), histograms: [("h".into(), vec![2])].into() };
+    let health =
+        NodeHealth { name: "n".into(), unready_reason: Some("r".into()), histograms: [("h".into(), vec![2])].into() };
     let mut encodings = Encodings::default();
     encodings.add_messages("Deployment", [deployment]);
     encodings.add_messages("IdentityResponse", responses);

@@ -165,6 +165,11 @@ impl Network {
         Listener { service, sockets, message_types: PhantomData }
     }
 
+    /// Returns the name of this node.
+    pub fn get_name(&self) -> &str {
+        &self.0.config.name
+    }
+
     /// Opens a connection to `service` at `address`, within 2 s.
     pub async fn connect<Out: Message, In: Message>(
         &self,

@@ -29,7 +29,11 @@ type Record = Map<String, Value>;
 
 /// Returns the health of the local node.
 pub async fn collect_health(monitor: Arc<Monitor>) -> NodeHealth {
-    NodeHealth { unready_reason: monitor.check_readiness().await.err(), histograms: monitor.exporter.read_histograms() }
+    NodeHealth {
+        name: monitor.network.get_name().into(),
+        unready_reason: monitor.check_readiness().await.err(),
+        histograms: monitor.exporter.read_histograms(),
+    }
 }
 
 /// Returns the state of the deployment as `user` may see it.

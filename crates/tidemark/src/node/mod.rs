@@ -260,7 +260,7 @@ impl BoundNode {
         let has_new_address =
             metadata.find_node(&options.name).is_none_or(|node| node.address != network.get_address());
         if options.role.is_worker() && has_new_address {
-            control.wait_until_reachable(network.get_address()).await;
+            control.wait_until_reachable(&options.name, network.get_address()).await;
         }
         let registration = Registration {
             name: options.name.clone(),

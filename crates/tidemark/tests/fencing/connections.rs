@@ -78,6 +78,8 @@ async fn a_worker_joins_only_once_its_address_is_reachable() {
     forwarder.refuse_connections();
     deployment.start_process("compute-1", &["--advertise", &forwarder.address]).await;
     deployment.wait_for_log_line("compute-1", "check --advertise").await;
+    forwarder.set_target(&deployment.get_proxy("compute-0").get_target());
+    deployment.wait_for_log_line("compute-1", "the address leads to compute-0").await;
     let client = deployment.connect("frontend-0").await;
     assert_eq!(query_rows(&client, "SELECT name FROM tidemark.nodes WHERE role = 'compute'").await, ["compute-0"]);
     forwarder.set_target(&deployment.get_proxy("compute-1").get_target());
