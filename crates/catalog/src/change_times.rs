@@ -4,9 +4,9 @@ use tidemark_repr::Timestamp;
 
 use crate::*;
 
-/// Bounds the record of one relation name when schemas come and go, as with one for each tenant. Beyond it, the oldest
-/// drop counts for every schema, which only refuses more reads.
-const MAX_DROPS_PER_NAME: usize = 256;
+/// Bounds a [`SchemaTimes`] when schemas come and go, as with one for each tenant. Beyond it, the oldest
+/// change counts for every schema, which only refuses more reads.
+const MAX_SCHEMA_TIME_COUNT: usize = 256;
 
 /// Each timestamp is 0 until this release makes such a change.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -14,15 +14,32 @@ pub(crate) struct ChangeTimes {
     changed_at: Timestamp,
     schemas_changed_at: Timestamp,
     /// By unqualified name. A name that no item has resolves to nothing, so it needs no entry.
-    drops: Arc<BTreeMap<String, Arc<NameDrops>>>,
+    drops: Arc<BTreeMap<String, Arc<SchemaTimes>>>,
+    /// The creations, drops and grants of schemas.
+    #[serde(default)]
+    schemas: Arc<SchemaTimes>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct NameDrops {
-    /// The last drop in each schema.
+struct SchemaTimes {
+    /// The last change in each schema.
     timestamps: BTreeMap<String, Timestamp>,
-    /// The last drop that was evicted from `timestamps`.
+    /// The last change that was evicted from `timestamps`.
     evicted_timestamp: Timestamp,
+}
+
+impl SchemaTimes {
+    fn record_timestamp(&mut self, schema: &str, timestamp: Timestamp) {
+        self.timestamps.insert(schema.to_owned(), timestamp);
+        if self.timestamps.len() > MAX_SCHEMA_TIME_COUNT {
+            self.evicted_timestamp = self.timestamps.values().copied().fold(timestamp, Ord::min);
+            self.timestamps.retain(|_, changed_at| *changed_at > self.evicted_timestamp);
+        }
+    }
+
+    fn get_timestamp(&self, schema: &str) -> Timestamp {
+        self.timestamps.get(schema).copied().unwrap_or(self.evicted_timestamp)
+    }
 }
 
 impl Catalog {
@@ -37,6 +54,12 @@ impl Catalog {
         {
             self.change_times.schemas_changed_at = timestamp;
         }
+        if let CatalogOp::CreateSchema { name, .. }
+        | CatalogOp::DropSchema { name, .. }
+        | CatalogOp::SetPrivileges { target: GrantTarget::Schema(name), .. } = operation
+        {
+            Arc::make_mut(&mut self.change_times.schemas).record_timestamp(name, timestamp);
+        }
     }
 
     /// Records that the item `name` has been removed at `timestamp`.
@@ -48,17 +71,18 @@ impl Catalog {
             return;
         }
         let drops = Arc::make_mut(Arc::make_mut(&mut self.change_times.drops).entry(name.item.clone()).or_default());
-        drops.timestamps.insert(name.schema.clone(), timestamp);
-        if drops.timestamps.len() > MAX_DROPS_PER_NAME {
-            drops.evicted_timestamp = drops.timestamps.values().copied().fold(timestamp, Ord::min);
-            drops.timestamps.retain(|_, dropped_at| *dropped_at > drops.evicted_timestamp);
-        }
+        drops.record_timestamp(&name.schema, timestamp);
     }
 
     /// Returns a timestamp after which no item called `name` was dropped, given that another schema has that name.
     pub(crate) fn get_drop_timestamp(&self, name: &QualifiedName) -> Timestamp {
         let Some(drops) = self.change_times.drops.get(&name.item) else { return 0 };
-        drops.timestamps.get(&name.schema).copied().unwrap_or(drops.evicted_timestamp)
+        drops.get_timestamp(&name.schema)
+    }
+
+    /// Returns a timestamp after which the schema `name` was not created or dropped, and its grants did not change.
+    pub(crate) fn get_schema_timestamp(&self, name: &str) -> Timestamp {
+        self.change_times.schemas.get_timestamp(name)
     }
 
     /// Returns the timestamp of the last known change of any kind.

@@ -15,7 +15,9 @@ pub struct UsedDefinitions {
     pub column_counts: BTreeMap<CollectionId, usize>,
     /// The names that the search path tried before it found one of its relations.
     pub skipped_names: BTreeSet<QualifiedName>,
-    /// Whether it depends on which schemas exist.
+    /// Its search path, if it depends on which of those schemas exist.
+    pub searched_schemas: Vec<String>,
+    /// Whether it depends on the existence of any schema.
     pub reads_schemas: bool,
     /// Whether it reads a system relation that any DDL can change.
     pub reads_all_objects: bool,
@@ -44,7 +46,9 @@ impl Catalog {
         match definitions {
             UsedDefinitions { reads_all_objects: true, .. } => self.get_change_timestamp(),
             UsedDefinitions { reads_schemas: true, .. } => self.get_schema_change_timestamp(),
-            _ => 0,
+            UsedDefinitions { searched_schemas, .. } => {
+                searched_schemas.iter().map(|name| self.get_schema_timestamp(name)).fold(0, Ord::max)
+            }
         }
     }
 

@@ -142,8 +142,10 @@ impl Binder<'_> {
             return UsedDefinitions::default();
         }
         let used = self.stored.used_definitions.clone();
-        let reads_schemas = used.reads_schemas || self.reads_search_path || self.stored.has_schema_oid;
-        UsedDefinitions { skipped_names: self.catalog.list_skipped_names(), reads_schemas, ..used }
+        let reads_schemas = used.reads_schemas || self.stored.has_schema_oid;
+        let searched_schemas =
+            self.context.list_schema_names().filter(|_| self.reads_search_path).map(str::to_owned).collect();
+        UsedDefinitions { skipped_names: self.catalog.list_skipped_names(), searched_schemas, reads_schemas, ..used }
     }
 
     /// Returns the scope of an item or a system `relation`. Unqualified names cannot refer to its added columns.

@@ -171,3 +171,19 @@ async fn a_subscription_ends_when_its_resume_would_follow_other_rows() {
         query_rows(&client, "ROLLBACK").await;
     }
 }
+
+#[tokio::test]
+async fn only_the_schemas_of_its_search_path_end_a_resume_with_current_schema() {
+    let schema = "SET search_path = staging, public; CREATE TABLE crates (owner text) WITH (RETAIN HISTORY FOR '1h')";
+    let (_cluster, client) = start_with_statements(&[schema]).await;
+    let before = commit_write(&client, "INSERT INTO crates VALUES ('staging')").await;
+    let unrelated = "CREATE SCHEMA other; CREATE ROLE packer; GRANT USAGE ON SCHEMA other TO packer; DROP SCHEMA other";
+    query_rows(&client, unrelated).await;
+    query_rows(&client, "DROP ROLE packer").await;
+    let after = commit_write(&client, "INSERT INTO crates VALUES ('public')").await;
+    let query = "SELECT * FROM crates WHERE owner = current_schema()";
+    let resume = format!("SUBSCRIBE ({query}) WITH (SNAPSHOT = false) AS OF {before} UP TO {}", after + 1);
+    assert_eq!(query_rows(&client, &resume).await, [format!("{after}|1|public")]);
+    query_rows(&client, "CREATE SCHEMA staging").await;
+    assert_eq!(query_error(&client, &resume).await.0, "72000");
+}
