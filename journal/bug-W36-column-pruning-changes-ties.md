@@ -7,7 +7,7 @@
 
 **Cause.** A top-k or a window breaks ties by its whole input row. Column pruning left each copy of the operator another row.
 
-**Fix.** Where the binder copies a correlated query with a limit or a window, a filter that is always true reads all its columns, so every
+**Fix.** Where the binder copies a correlated query with a limit, a window or a `WITH` query, a filter that is always true reads all its columns, so every
 copy is pruned alike. That applies to a `WITH` query with several references, and to the input of grouping sets. Stored plans do not change.
 Two reads of a plain view are two evaluations, for which SQL allows different tied rows.
 

@@ -206,7 +206,11 @@ impl Node {
         self.visit(&mut |node| match node {
             Self::Unary { operator: Operator::TopK(_) | Operator::Window(_), .. } => has_ties = true,
             Self::Leaf { plan, .. } => plan.visit(&mut |operator| {
-                has_ties |= matches!(operator, RelationExpr::TopK { .. } | RelationExpr::Window { .. })
+                // Each copy binds its own nested `WITH` queries, whose plans are not part of the node.
+                has_ties |= matches!(
+                    operator,
+                    RelationExpr::TopK { .. } | RelationExpr::Window { .. } | RelationExpr::LocalGet { .. }
+                )
             }),
             _ => {}
         });

@@ -24,6 +24,7 @@ async fn all_readers_of_a_subquery_see_the_same_tied_row() {
             GROUP BY id ORDER BY min(price) LIMIT 1",
         "SELECT bidder, fee FROM (SELECT price, bidder / lot AS bidder, fee / lot AS fee FROM bids WHERE lot = LOT
             UNION ALL VALUES (7, 0, 0) ORDER BY price LIMIT 2) b ORDER BY price LIMIT 1",
+        "WITH b AS (SELECT bidder, fee FROM bids ORDER BY price LIMIT 1) SELECT * FROM b WHERE LOT = 1",
         "SELECT * FROM (SELECT b.bidder, a.fee FROM (SELECT fee, id, price FROM bids) a
             LEFT JOIN bids b USING (id) ORDER BY a.price LIMIT 1) f WHERE bidder >= LOT",
     ] {
