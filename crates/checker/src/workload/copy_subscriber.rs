@@ -14,7 +14,7 @@ use super::connection::{Connection, Failure};
 use super::copy_format::{CopyFormat, Fields};
 use super::session::{Activity, Session, list_feed_buckets};
 use crate::history::{Event, Promise, Subscription, SubscriptionError};
-use crate::model::{BUCKET_COUNT, DivisionByZero, Query, Relation, Row, Timestamp};
+use crate::model::{BUCKET_COUNT, DivisionByZero, Query, Relation, Row, Table, Timestamp};
 
 const GROUP_SIZE: usize = 8;
 /// A member starts up to this long before the present.
@@ -104,9 +104,12 @@ impl Session {
             _ => Some(self.random.random_range(0..BUCKET_COUNT)),
         };
         let with_snapshot = self.random.random();
+        // Before its `ADD COLUMN`, this table has fewer columns than a row of the model.
+        let min_as_of =
+            if relation == Relation::Table(Table::Unpartitioned) { self.recorder.start_timestamp } else { 0 };
         Member {
             query: Query { bucket, ..Query::for_relation(relation) },
-            as_of: now - self.random.random_range(0..MAX_START_AGE_MS),
+            as_of: min_as_of.max(now - self.random.random_range(0..MAX_START_AGE_MS)),
             with_snapshot,
             upsert_key: (with_snapshot && self.random.random()).then(|| relation.get_leading_key_columns()),
             format: CopyFormat::ALL[self.random.random_range(0..CopyFormat::ALL.len())],

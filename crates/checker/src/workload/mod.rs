@@ -45,6 +45,8 @@ struct Recorder {
     options: WorkloadOptions,
     activities: Vec<(Activity, Option<Probe>)>,
     schema: String,
+    /// All relations have their final columns at this time, and no session has written.
+    start_timestamp: Timestamp,
     clusters: [String; 2],
     started_at: Instant,
     is_stopping: AtomicBool,
@@ -79,7 +81,6 @@ impl Recorder {
 pub struct Workload {
     recorder: Arc<Recorder>,
     sessions: JoinSet<()>,
-    start_timestamp: Timestamp,
 }
 
 impl Workload {
@@ -109,6 +110,7 @@ impl Workload {
             options,
             activities: activities.clone(),
             schema,
+            start_timestamp,
             clusters,
             started_at: Instant::now(),
             is_stopping: AtomicBool::new(false),
@@ -122,7 +124,7 @@ impl Workload {
         });
         let sessions = activities.into_iter().enumerate();
         let sessions = sessions.map(|(index, item)| Session::new(index, seed, recorder.clone()).run_activity(item.0));
-        let workload = Self { sessions: sessions.collect(), recorder, start_timestamp };
+        let workload = Self { sessions: sessions.collect(), recorder };
         workload.wait_until_recovered().await?;
         Ok(workload)
     }
@@ -287,7 +289,7 @@ impl Workload {
         let connection = self.connect(0, RECOVERY_TIMEOUT).await?;
         let session = Session::new(self.recorder.activities.len(), 0, self.recorder.clone());
         let mut snapshot = session.begin_snapshot(&connection, "BEGIN READ ONLY", ReadMode::Strict).await?;
-        let final_state = schema::read_final_state(&connection, &mut snapshot, self.start_timestamp).await?;
+        let final_state = schema::read_final_state(&connection, &mut snapshot, self.recorder.start_timestamp).await?;
         let mut history = self.recorder.history.lock();
         (history.final_counter, history.receipts) = final_state;
         history.snapshots.push(snapshot);
