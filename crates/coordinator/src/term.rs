@@ -175,8 +175,13 @@ impl LeaderTerm {
             let is_applied = coordinator.machine.propose(self.term, rmp_serde::to_vec_named(&command)?.into()).await?;
             anyhow::ensure!(is_applied, "another command preceded the cut at {}", command.cut.timestamp);
             metrics::counter!("tidemark_cuts_total").increment(1);
+            let mut is_deposed = false;
             self.update_leader(|leader, now_ms| {
                 let state = coordinator.state.read();
+                is_deposed = state.last_cut != command.cut.timestamp;
+                if is_deposed {
+                    return;
+                }
                 self.witnesses.lock().record_cut(&command.cut, &state.metadata, now_ms);
                 let mut events = leader.record_commit(command, &state, now_ms);
                 if is_first_cut {
@@ -184,6 +189,7 @@ impl LeaderTerm {
                 }
                 self.broadcast_events(events, Some(&state.metadata));
             });
+            anyhow::ensure!(!is_deposed, "another leader has committed a later cut");
             is_first_cut = false;
             self.has_pending_cut.notify_one();
             self.progress.send_modify(|_| {});

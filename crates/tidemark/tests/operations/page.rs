@@ -49,6 +49,13 @@ async fn the_page_shows_450_views_and_keeps_names_as_text() {
 
     // The fragment selects the second item.
     let url = format!("http://%3Ci%3Eviewer:secret@{}/#2", cluster.get_node("frontend-0").http_address);
+    let restricted_document = wait_until(async || {
+        let document = render_document(&url);
+        if document.contains("the cause is shown to roles") { Ok(document) } else { Err(document) }
+    })
+    .await;
+    assert!(!restricted_document.contains("of postgres on frontend-0"), "{restricted_document}");
+    query_rows(&client, "GRANT pg_read_all_data TO \"<i>viewer\"").await;
     let expected_parts = [
         "compute-0 is down".to_owned(),
         "of postgres on frontend-0".into(),

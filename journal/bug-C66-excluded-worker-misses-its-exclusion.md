@@ -1,4 +1,4 @@
-# A worker that was excluded and then removed keeps running
+# C66: a worker that was excluded and then removed keeps running
 
 **Found by** `an_excluded_worker_that_was_removed_does_not_register_again`, in one of three runs.
 
