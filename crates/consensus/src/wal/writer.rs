@@ -19,8 +19,9 @@ use super::stored::{SegmentHeader, StoredRecord};
 use super::sync_mark::SyncMark;
 use super::{Batch, RETRY_INTERVAL, Wal};
 
-/// Segments shrink to this size as the disk fills. Smaller ones would consist mostly of padding.
-const MIN_SEGMENT_BYTES: u64 = 1 << 20;
+/// Segments and their padding shrink to this size as the disk fills, because no snapshot frees the open segment of a log.
+/// With smaller ones, the fsyncs of their creation would outnumber those of the batches.
+const MIN_SEGMENT_BYTES: u64 = 32 << 10;
 /// Small batches are written into a zero-filled region of this size, so that their `fdatasync`
 /// needs no file system journal commit (journal/consensus.md).
 const PADDING_BYTES: usize = 256 << 10;
@@ -48,6 +49,8 @@ pub struct Writer {
     length: u64,
     /// The size of that segment, including padding.
     padded_length: u64,
+    /// The size of the next zero-filled region.
+    padding_bytes: usize,
     vote: Option<Vote>,
     buffer: Vec<u8>,
 }
@@ -55,7 +58,16 @@ pub struct Writer {
 impl Writer {
     pub fn new(wal: Arc<Wal>, SyncMark { sequence, length }: SyncMark) -> Self {
         let vote = wal.lock_index().vote;
-        Self { wal, output: None, sequence, length, padded_length: 0, vote, buffer: Vec::new() }
+        Self {
+            wal,
+            output: None,
+            sequence,
+            length,
+            padded_length: 0,
+            padding_bytes: PADDING_BYTES,
+            vote,
+            buffer: Vec::new(),
+        }
     }
 
     /// Writes batches until the log is closed. The callbacks of unwritten records are dropped.
@@ -95,6 +107,9 @@ impl Writer {
         let spare_bytes =
             if is_allocated { u64::MAX } else { config.disk_space.measure_spare_bytes(&config.directory) };
         let share_bytes = config.disk_space.compute_share_bytes(spare_bytes).max(MIN_SEGMENT_BYTES);
+        if !is_allocated {
+            self.padding_bytes = share_bytes.min(PADDING_BYTES as u64) as usize;
+        }
         let output = match &self.output {
             Some(output) if self.length < config.options.segment_bytes.min(share_bytes) => output.clone(),
             _ => self.create_segment()?,
@@ -114,7 +129,7 @@ impl Writer {
         let byte_count = self.buffer.len();
         let end = self.length + byte_count as u64;
         if end > self.padded_length && byte_count <= MAX_PADDED_BATCH_BYTES {
-            self.buffer.resize(PADDING_BYTES, 0);
+            self.buffer.resize(self.padding_bytes.max(byte_count), 0);
         }
         let start_time = Instant::now();
         file.write_all_at(&self.buffer, self.length)?;

@@ -1,0 +1,13 @@
+# C67: the open segments of the logs fill a small disk for good
+
+**Found by** the simulator, once its free space followed the files: seeds 18, 103, 275 and 435 at a87321f, each with a disk of 10 MiB.
+
+**How it showed.** With 2 MiB beyond the reserve and checkpoints of about 100 KiB, writes stopped for ever.
+
+**Cause.** No checkpoint frees a log's open segment. Segments shrink with the free space, but not below 1 MiB, so each log needed 1.25 MiB.
+
+**Fix.** Segments and their padding shrink to 32 KiB.
+
+**Cost.** A nearly full disk creates more files.
+
+**Test.** The simulator's seeds with that disk.
