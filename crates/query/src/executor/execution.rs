@@ -269,6 +269,8 @@ impl StepRunner<'_> {
         let mut result = RowBatchBuilder::new();
         let (mut seen_keys, mut counted_rows) = (HashSet::new(), 0);
         let mut working = self.slots[recursion.initial].clone();
+        // The recursive term runs at least once, because a `UNION` in it can have rows without any working row.
+        let mut is_first_iteration = true;
         loop {
             charge_rows(working.len() + 1);
             if recursion.is_distinct {
@@ -295,9 +297,10 @@ impl StepRunner<'_> {
                     working.iter().filter(|(row, _)| is_counted(row)).map(|(_, diff)| diff.unsigned_abs() as usize);
                 counted_rows = diffs.fold(counted_rows, usize::saturating_add);
             }
-            if working.is_empty() || counted_rows >= row_limit {
+            if (working.is_empty() && !is_first_iteration) || counted_rows >= row_limit {
                 return Ok(result.finish());
             }
+            is_first_iteration = false;
             self.memory.charge_bytes(result.get_byte_size() + seen_keys.capacity() * size_of::<Key>())?;
             self.slots[recursion.working] = working;
             recursion.body.iter().try_for_each(|step| self.run_step(step))?;

@@ -185,3 +185,17 @@ async fn volatile_functions_are_called_for_each_equal_row_of_a_view() {
         assert_eq!(common::query_rows(&client, sql).await, ["t"], "{sql}");
     }
 }
+
+#[tokio::test]
+async fn a_recursive_term_runs_once_after_an_empty_first_term() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    let sum = |condition: &str, term: &str| {
+        format!("WITH RECURSIVE r (n) AS (SELECT 1 WHERE {condition} UNION ({term})) SELECT coalesce(sum(n), 0) FROM r")
+    };
+    let union = "SELECT n + 1 FROM r WHERE n BETWEEN 5 AND 6 UNION ALL SELECT 5";
+    assert_eq!(common::query_rows(&client, &sum("false", union)).await, ["18"]);
+    assert_eq!(common::query_rows(&client, &sum("false", "SELECT n / z FROM r, (VALUES (0), (1)) d (z)")).await, ["0"]);
+    let correlated = format!("SELECT ({}) FROM (VALUES (0), (1)) t (v) ORDER BY v", sum("v > 0", union));
+    assert_eq!(common::query_rows(&client, &correlated).await, ["18", "19"]);
+}
