@@ -17,5 +17,5 @@ segments shrink with the free space.
 
 **Cost.** On a disk with less than 256 MiB free, logs have up to a quarter less space.
 
-**Tests.** `a_small_archive_is_written_to_a_small_disk` in `resource_limits`. Half of the simulator's seeds have disks of 16 MiB, now also
+**Tests.** `a_small_archive_is_written_to_a_small_disk` in `resource_limits`. The simulator now has disks of 16 MiB
 with drains, restores, repartitioning and an exceeded budget.

@@ -104,9 +104,12 @@ impl Session {
             _ => Some(self.random.random_range(0..BUCKET_COUNT)),
         };
         let with_snapshot = self.random.random();
-        // Before its `ADD COLUMN`, this table has fewer columns than a row of the model.
-        let min_as_of =
-            if relation == Relation::Table(Table::Unpartitioned) { self.recorder.start_timestamp } else { 0 };
+        // Before its `ADD COLUMN`, a snapshot of this table has fewer columns than a row of the model.
+        let min_as_of = if with_snapshot && relation == Relation::Table(Table::Unpartitioned) {
+            self.recorder.start_timestamp
+        } else {
+            0
+        };
         Member {
             query: Query { bucket, ..Query::for_relation(relation) },
             as_of: min_as_of.max(now - self.random.random_range(0..MAX_START_AGE_MS)),
