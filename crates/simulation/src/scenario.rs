@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use tidemark_checker::harness::RunOptions;
-use tidemark_checker::harness::schedule::{FaultKind, Step, Target, add_repartitioning};
+use tidemark_checker::harness::schedule::{Fault, FaultKind, Step, Target, add_repartitioning};
 use tidemark_checker::harness::topology::{MIN_REDUNDANT_COUNT, Topology};
 use tidemark_checker::workload::WorkloadOptions;
 use tidemark_runtime::simulation::{Config, Stalls};
@@ -56,6 +56,16 @@ fn choose_value<T: Copy>(values: &[T]) -> T {
 
 fn build_stalls((probability, max_ms): (f64, u64)) -> Stalls {
     Stalls { probability, max_duration: Duration::from_millis(max_ms) }
+}
+
+fn waits_for_archives(fault: &Fault) -> bool {
+    use FaultKind::*;
+    // An ingest worker is ready only with its archives.
+    let waits_for_readiness = matches!(
+        fault.kind,
+        CorruptLog | CorruptCheckpoint | DuplicateProcess | DuplicateOfPausedProcess | ForeignDirectory
+    );
+    matches!(fault.kind, Replacement | Restore) || (waits_for_readiness && fault.target == Target::Ingest)
 }
 
 impl Scenario {
@@ -149,7 +159,7 @@ impl Scenario {
         };
         let has_repartitioning = rand::random_bool(0.3);
         let needs_archives =
-            exceeds_history_budget || has_repartitioning || has_fault([FaultKind::Replacement, FaultKind::Restore]);
+            exceeds_history_budget || has_repartitioning || defaults.schedule.iter().flatten().any(waits_for_archives);
         if !needs_archives && environment.free_disk_bytes == SMALL_DISK_BYTES {
             environment.free_disk_bytes = TINY_DISK_BYTES;
         }
