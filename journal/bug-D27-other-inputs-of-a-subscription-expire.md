@@ -15,3 +15,7 @@ inputs keep each other's hold for good.
 **Cost.** Those inputs keep their changes during the outage, within the history budget and quota.
 
 **Test.** `the_other_inputs_of_a_subscription_keep_the_history_of_one_that_is_down` (timeline).
+
+**A second case** was found by a tester of this fix (`joined_input_hold_lapses.py`). If the other input had an equal or earlier outage of its own, or inherited one in an
+election, the frontend reported nothing for it. When that outage expired, the leader published a later hold before the frontend could react. Now the leader holds the since
+of an expired outage for another 10 s, if any other outage remains. The test is `an_expired_outage_is_held_until_a_frontend_can_report_a_joined_input` (timeline).

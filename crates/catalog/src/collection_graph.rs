@@ -11,6 +11,12 @@ use crate::metadata::{Metadata, NodeStatus};
 const MIN_INPUT_LAG_MS: u64 = 5000;
 
 impl Metadata {
+    /// Returns whether a worker that is up has a hydrated replica of `partition`.
+    pub fn has_hydrated_replica(&self, summary: &FrontierSummary, partition: PartitionId) -> bool {
+        let is_up = |node: NodeId| self.get_node(node).is_some_and(|node| node.status == NodeStatus::Up);
+        self.get_replicas(partition).iter().any(|node| is_up(*node) && !summary.is_hydrating(partition, *node))
+    }
+
     /// Returns whether the replica of `partition` on `node` cannot hydrate, because a transitive input is down or far behind.
     pub fn is_hydration_blocked(&self, summary: &FrontierSummary, partition: PartitionId, node: NodeId) -> bool {
         let Some(replica) = summary.exceptions.get(&(partition, node)).filter(|replica| !replica.is_hydrated) else {

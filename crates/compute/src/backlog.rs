@@ -35,11 +35,13 @@ impl BacklogTimer {
         self.unchecked_duration >= CHECK_INTERVAL
     }
 
-    /// Records whether the last step was at a held time, and returns whether a view of `state_bytes` should be rebuilt.
-    pub fn is_rebuild_due(&mut self, is_held: bool, state_bytes: usize) -> bool {
+    /// Returns whether a view of `state_bytes` should be rebuilt. `must_continue` resets the timer: the last step was at
+    /// a held time, or a rebuild would wait for an input.
+    pub fn is_rebuild_due(&mut self, must_continue: bool, state_bytes: usize) -> bool {
         let elapsed = std::mem::take(&mut self.unchecked_duration);
         // The first check counts nothing: after one long step, as for a bulk write, little may be left.
-        self.unheld_duration = (!is_held).then(|| self.unheld_duration.map_or(Duration::ZERO, |total| total + elapsed));
+        self.unheld_duration =
+            (!must_continue).then(|| self.unheld_duration.map_or(Duration::ZERO, |total| total + elapsed));
         let estimate = Duration::from_secs(state_bytes as u64 / REBUILD_BYTES_PER_SECOND).max(self.hydration_duration);
         self.unheld_duration > Some(estimate.max(MIN_REBUILD_DURATION))
     }

@@ -400,7 +400,8 @@ impl View {
                 // No hold names a copy, and its readers do not wait for it.
                 let is_held = self.partition.is_copy() || self.get_required_since() < step_upper;
                 let state_bytes = pipeline.get_state_bytes() + partition.get_store().get_stats().live_bytes;
-                if backlog_timer.is_rebuild_due(is_held, state_bytes) {
+                let must_continue = is_held || self.is_lag_caused_by_inputs(&pipeline.inputs, step_upper);
+                if backlog_timer.is_rebuild_due(must_continue, state_bytes) {
                     return Err(PipelineError::Backlog);
                 }
             }
@@ -421,6 +422,18 @@ impl View {
             meter.record_paced_step(if is_paced { duration } else { Duration::ZERO });
         }
         Ok(())
+    }
+
+    /// Returns whether one of `inputs` has at least half the lag of this view at `upper`. A rebuild starts at the
+    /// published time, so it would wait for more of that input's time than it skips.
+    fn is_lag_caused_by_inputs(&self, inputs: &[PartitionId], upper: Timestamp) -> bool {
+        let control = &self.worker.control;
+        let (metadata, summary) = (control.get_metadata(), control.get_summary());
+        let midpoint = upper.midpoint(control.get_published().timestamp);
+        inputs.iter().flat_map(|id| metadata.resolve_partition(*id, midpoint)).any(|input| {
+            let mut uppers = metadata.get_replicas(input).iter().map(|node| summary.get_lagging_upper(input, *node));
+            uppers.len() > 0 && uppers.all(|upper| upper.is_some_and(|upper| upper <= midpoint))
+        })
     }
 
     /// Ends an interval of the measurements. `status` is that of the view's partition, if it is registered.

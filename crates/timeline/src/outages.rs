@@ -22,6 +22,10 @@ const RESUME_HISTORY_DIVISOR: u32 = 4;
 /// outage is extended by its own duration, up to this.
 const MAX_REPLAY_DURATION_MS: u64 = 3_600_000;
 
+/// A frontend reports a joined input only after it has seen the input's own outage expire. The since of that outage is
+/// held for this much longer, which covers many reports and a reconnection.
+const JOINED_REPORT_TIMEOUT_MS: u64 = 10_000;
+
 /// A view that lacks a hydrated replica of some partition, or did within [`MIN_OUTAGE_DURATION`]. That tolerance covers
 /// the time between a placement or an election and the worker's first report.
 #[derive(Clone, Copy, Debug)]
@@ -109,7 +113,12 @@ impl Outages {
     }
 
     /// Records the outages that `inputs` show, and forgets those that ended before `resume_since`.
-    pub fn update_outages(&mut self, inputs: &RetentionInputs<impl CollectionGraph>, resume_since: Timestamp) {
+    pub fn update_outages(
+        &mut self,
+        inputs: &RetentionInputs<impl CollectionGraph>,
+        subscribed: impl Iterator<Item = CollectionId> + Clone,
+        resume_since: Timestamp,
+    ) {
         let (previous, published) = (std::mem::take(&mut self.stopped_uppers), inputs.published.get_timestamp());
         for (table, upper) in list_lagging_tables(inputs) {
             let stopped = previous.get(&table).copied().filter(|stopped| stopped.upper == upper);
@@ -122,8 +131,20 @@ impl Outages {
                 self.record_outage(table, continued_since.unwrap_or(stopped.resume_since), published);
             }
         }
+        let previous_sinces = self.find_sinces(subscribed.clone(), inputs.graph);
         for entries in [&mut self.outages, &mut self.joined_inputs] {
             entries.retain(|(id, _), ended_at| *ended_at > resume_since && inputs.graph.has_collection(*id));
+        }
+        // Only an outage that remains can be the reason for a joined hold.
+        if self.outages.is_empty() {
+            return;
+        }
+        let sinces = self.find_sinces(subscribed.clone(), inputs.graph);
+        for id in subscribed {
+            if let Some(since) = previous_sinces.get(&id).filter(|since| sinces.get(&id) != Some(since)) {
+                let ended_at = self.joined_inputs.entry((id, *since)).or_default();
+                *ended_at = (resume_since + JOINED_REPORT_TIMEOUT_MS).max(*ended_at);
+            }
         }
     }
 

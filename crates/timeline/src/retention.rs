@@ -157,7 +157,7 @@ impl RetentionPolicy {
             self.config.resume_history,
             now_ms,
         );
-        self.outages.update_outages(inputs, resume_since);
+        self.outages.update_outages(inputs, self.subscribed_at.keys().copied(), resume_since);
         if self.catalog_version != Some(graph.get_catalog_version()) {
             self.catalog_version = Some(graph.get_catalog_version());
             self.retentions = graph.list_retentions().collect();

@@ -15,6 +15,8 @@ struct PartitionState {
     health: Health,
     is_hydrated: bool,
     is_stopped: bool,
+    /// Whether it has stopped and its next build has not started.
+    is_in_backoff: bool,
     hydration_lag_ms: u64,
 }
 
@@ -47,13 +49,20 @@ impl WorkerFrontiers {
         self.remove_partition(partition);
         self.partitions.insert(
             partition,
-            PartitionState { upper, health: Health::NEW, is_hydrated: false, is_stopped, hydration_lag_ms: 0 },
+            PartitionState {
+                upper,
+                health: Health::NEW,
+                is_hydrated: false,
+                is_stopped,
+                is_in_backoff: false,
+                hydration_lag_ms: 0,
+            },
         );
     }
 
     /// Marks the hydrating `partition` as failed, until its hydration ends.
     pub fn mark_stopped(&mut self, partition: PartitionId) {
-        self.partitions.entry(partition).and_modify(|state| state.is_stopped = true);
+        self.partitions.entry(partition).and_modify(|state| (state.is_stopped, state.is_in_backoff) = (true, true));
         self.have_exceptions_changed = true;
     }
 
@@ -92,9 +101,9 @@ impl WorkerFrontiers {
             let is_unchanged = !state.is_hydrated || is_worker_behind && state.is_healthy();
             let health = if is_unchanged { state.health } else { state.health.classify(state.upper, pace) };
             self.have_exceptions_changed |= health != Health::Healthy || !state.is_healthy();
-            if !state.is_hydrated {
+            if !state.is_hydrated && !state.is_in_backoff {
                 state.hydration_lag_ms = pace.latest.saturating_sub(state.upper);
-            } else if health == Health::Healthy {
+            } else if state.is_in_backoff || health == Health::Healthy {
                 state.hydration_lag_ms = 0;
             }
             if health != state.health {

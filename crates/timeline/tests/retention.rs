@@ -250,3 +250,30 @@ fn the_other_inputs_of_a_subscription_keep_the_history_of_one_that_is_down() {
     drop(hold);
     assert_eq!(holds.build_joined_report(&compaction), []);
 }
+
+#[test]
+fn an_expired_outage_is_held_until_a_frontend_can_report_a_joined_input() {
+    let mut fixture = Fixture::new();
+    fixture.policy.record_outages(&[(TABLE, 40_000)].into(), 100_000);
+    fixture.policy.record_outages(&[(VIEW, 45_000)].into(), 150_000);
+    for (published, expected) in [(159_000, 40_000), (160_000, 40_000), (169_000, 40_000), (170_000, 44_500)] {
+        fixture.policy.record_subscriptions([TABLE], published);
+        if published == 169_000 {
+            fixture.policy.record_holds(FRONTEND, vec![Hold::new(HoldKind::Input, TABLE, 44_500)], published, 0);
+        }
+        assert_eq!(fixture.build_compaction(published).get_since(TABLE), expected, "at {published}");
+    }
+}
+
+#[test]
+fn a_stopped_view_holds_the_duration_of_its_next_hydration_but_not_its_backoff() {
+    let (mut fixture, mut frontiers, partition) =
+        (Fixture::new(), WorkerFrontiers::default(), PartitionId::new(VIEW, 0));
+    frontiers.insert_partition(partition, 100_000);
+    frontiers.mark_stopped(partition);
+    fixture.report_frontiers(&mut frontiers, 200_000);
+    assert_eq!(fixture.build_compaction(200_000).find_hold(HoldKind::View, VIEW), Some(140_000));
+    frontiers.insert_partition(partition, 200_000);
+    fixture.report_frontiers(&mut frontiers, 400_000);
+    assert_eq!(fixture.build_compaction(400_000).find_hold(HoldKind::View, VIEW), Some(199_000));
+}

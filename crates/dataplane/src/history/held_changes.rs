@@ -28,7 +28,9 @@ const TRANSACTION_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) fn lacks_transaction_time(host: &HostState, replica: &Replica) -> bool {
     let (metadata, compaction) = (host.cluster.get_metadata(), host.cluster.compaction.borrow().clone());
     let Some(table) = metadata.catalog.get_item(replica.id.collection) else { return false };
-    let is_missing = |timestamp| timestamp >= table.created_at && !replica.store.is_index_readable(timestamp);
+    // A later time is unreadable only if compaction passed it before it was held, as it did on the peers.
+    let initial_times = table.created_at..replica.initial_upper;
+    let is_missing = |timestamp| initial_times.contains(&timestamp) && !replica.store.is_index_readable(timestamp);
     replica.registered_at.elapsed() < TRANSACTION_WAIT_TIMEOUT
         && compaction.list_transaction_times().any(is_missing)
         && Peers::list(host, replica.id).count_up_nodes() > 0

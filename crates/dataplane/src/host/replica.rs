@@ -50,6 +50,8 @@ pub(crate) struct Replica {
     pub id: PartitionId,
     pub store: Arc<Partition>,
     pub registered_at: Instant,
+    /// The upper of `store` at the registration.
+    pub initial_upper: Timestamp,
     pub is_restoring_history: AtomicBool,
     /// The times that were refused because the history is being restored.
     pub(super) requested_times: Mutex<BTreeSet<Timestamp>>,
@@ -74,6 +76,7 @@ impl Replica {
         store.set_collection(id.collection);
         Self {
             id,
+            initial_upper: store.get_upper(),
             streamed_upper: AtomicU64::new(store.get_upper()),
             initial_change_bytes: AtomicUsize::new(store.get_stats().changelog_bytes),
             store,

@@ -81,7 +81,10 @@ fn check_worker(control: &ControlClient) -> Result<(), String> {
     // No wait repairs a stopped view. It is reported as a lag of its own.
     let hydrating = local.filter(|(_, exception)| !exception.is_hydrated && !exception.is_stopped);
     let metadata = control.get_metadata();
-    let hydrating_count = hydrating.filter(|((id, _), _)| !metadata.is_hydration_blocked(&summary, *id, node)).count();
+    // A hydrated peer answers reads at past times while an input is down, and would not after its restart.
+    let is_awaited =
+        |id| !metadata.is_hydration_blocked(&summary, id, node) || metadata.has_hydrated_replica(&summary, id);
+    let hydrating_count = hydrating.filter(|((id, _), _)| is_awaited(*id)).count();
     if hydrating_count > 0 {
         return Err(format!("{hydrating_count} replicas are hydrating"));
     }

@@ -38,3 +38,24 @@ async fn a_subscriber_outlives_an_outage_of_its_view_that_exceeds_the_resume_his
     changes.sort_unstable();
     assert_eq!(changes, [format!("{timestamp}|-1|0"), format!("{timestamp}|1|2")]);
 }
+
+#[tokio::test]
+async fn a_view_that_keeps_up_with_a_lagging_input_keeps_its_subscriber() {
+    let (cluster, client) = start_cluster(1, &["--set=coordinator.resume-history=2s"]).await;
+    let schema = "CREATE TABLE jobs (id int PRIMARY KEY, size int); INSERT INTO jobs VALUES (1, 2);
+        CREATE MATERIALIZED VIEW work WITH (PARTITIONS = 1, RETAIN HISTORY FOR '1h') AS
+            SELECT count(*)::int AS size FROM jobs, generate_series(1, size) step WHERE md5(repeat(step::text, 1000)) <> '';
+        CREATE MATERIALIZED VIEW half WITH (PARTITIONS = 1) AS
+            SELECT count(*) FROM work, generate_series(1, size / 2) step WHERE md5(repeat(step::text, 1000)) <> ''";
+    query_rows(&client, schema).await;
+    let subscriber = connect_client(&cluster).await;
+    query_rows(&subscriber, "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE half; FETCH 1 changes").await;
+    let counts = 10_000..10_030;
+    for count in counts.clone() {
+        query_rows(&client, &format!("UPDATE jobs SET size = 2 * {count}")).await;
+    }
+    for count in counts {
+        let changes = query_rows(&subscriber, "FETCH 2 changes").await;
+        assert!(changes.iter().any(|change| change.ends_with(&format!("|1|{count}"))), "{count}: {changes:?}");
+    }
+}

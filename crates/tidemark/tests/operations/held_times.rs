@@ -268,3 +268,48 @@ async fn compaction_does_not_pass_a_running_historical_read() {
     let is_compacted = format!("SELECT min(since) > {timestamp} FROM tidemark.frontiers WHERE name = 'parcels'");
     wait_until_rows(&client, &is_compacted, &["t"]).await;
 }
+
+#[tokio::test]
+async fn a_worker_whose_input_is_down_is_not_ready_while_only_a_peer_is_hydrated() {
+    let flags = ["--clusters=2", "--workers-per-cluster=2", "--restart-delay=100ms", "--replication-factor=2"];
+    let cluster = TestCluster::start(&[&SMALL_CLUSTER[..3], &flags].concat());
+    let client = cluster.connect(0).await;
+    let schema = "CREATE TABLE parcels (id int PRIMARY KEY);
+        CREATE MATERIALIZED VIEW even IN CLUSTER cluster_0 AS SELECT id FROM parcels WHERE id % 2 = 0;
+        CREATE MATERIALIZED VIEW total IN CLUSTER cluster_1 AS SELECT count(*) FROM even";
+    query_rows(&client, schema).await;
+    query_rows(&client, "TABLE total").await;
+    let hydration = "SELECT is_hydrated FROM tidemark.placements WHERE name = 'total' ORDER BY 1";
+    wait_until_rows(&client, hydration, &["t", "t"]).await;
+    let input_workers = ["compute-0", "compute-2"].map(|name| cluster.get_node(name));
+    input_workers.iter().for_each(|worker| worker.send_signal(libc::SIGSTOP));
+    let http = restart_node(&cluster, "compute-1").await;
+    wait_until_rows(&client, hydration, &["f", "t"]).await;
+    wait_until_rows(&client, "SELECT count(*) FROM tidemark.nodes WHERE status = 'down'", &["2"]).await;
+    wait_for_timeline(&client, 1000).await;
+    assert_eq!(http.fetch_path("/readyz").await.0, 503);
+    input_workers.iter().for_each(|worker| worker.send_signal(libc::SIGCONT));
+    http.wait_for_response("/readyz", 200, "ready").await;
+}
+
+#[tokio::test]
+async fn an_ingest_worker_stays_ready_beside_a_transaction_at_a_time_that_it_has_compacted() {
+    let cluster = TestCluster::start(&[&SMALL_CLUSTER[..2], &["--clusters=2", "--workers-per-cluster=1"]].concat());
+    let (client, transaction) = (cluster.connect(0).await, cluster.connect(0).await);
+    let schema = "CREATE TABLE parcels (id int PRIMARY KEY);
+        CREATE MATERIALIZED VIEW even IN CLUSTER cluster_0 AS SELECT id FROM parcels WHERE id % 2 = 0;
+        CREATE MATERIALIZED VIEW total IN CLUSTER cluster_1 AS SELECT count(*) FROM even";
+    query_rows(&client, schema).await;
+    query_rows(&client, "TABLE total").await;
+    let http = HttpClient::new(&cluster.get_node("ingest-1").http_address);
+    wait_for_timeline(&client, 1000).await;
+    cluster.get_node("compute-0").send_signal(libc::SIGSTOP);
+    wait_for_timeline(&client, 3000).await;
+    http.wait_for_response("/readyz", 200, "ready").await;
+    query_rows(&transaction, "SET transaction_isolation = 'serializable'").await;
+    assert_eq!(query_rows(&transaction, "BEGIN READ ONLY; TABLE total").await, ["0"]);
+    cluster.get_node("compute-0").send_signal(libc::SIGCONT);
+    wait_for_timeline(&client, 3000).await;
+    let (_, body) = http.fetch_path("/readyz").await;
+    assert!(!body.contains("waits for a transaction"), "{body}");
+}
