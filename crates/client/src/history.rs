@@ -1,14 +1,16 @@
 //! The client of [history requests](tidemark_protocol::history).
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_protocol::history::{
     Extent, HistoryOperation, HistoryReply, HistoryRequest, HistoryResponse, HistorySpan,
 };
 use tidemark_protocol::replica::Refusal;
-use tidemark_repr::{NodeId, PartitionId, SqlError, Timestamp, UpdateBatch};
+use tidemark_repr::{LogId, NodeId, PartitionId, SqlError, Timestamp, UpdateBatch};
 use tidemark_runtime::{RpcPool, Service};
 use tidemark_store::{Changes, Selection};
 
@@ -42,12 +44,17 @@ impl HistorySource {
 pub struct HistoryClient {
     cluster: ClusterView,
     pool: Arc<RpcPool<HistoryRequest, HistoryResponse>>,
+    closed_replicas: Arc<Mutex<BTreeSet<(NodeId, LogId)>>>,
 }
 
 impl HistoryClient {
     /// Creates a client without connecting.
     pub fn new(cluster: ClusterView) -> Self {
-        Self { pool: Arc::new(RpcPool::new(&cluster.network, Service::History)), cluster }
+        Self {
+            pool: Arc::new(RpcPool::new(&cluster.network, Service::History)),
+            cluster,
+            closed_replicas: Arc::default(),
+        }
     }
 
     /// Returns the deployment that the client addresses.
@@ -58,6 +65,16 @@ impl HistoryClient {
     /// Returns whether the coordinator considers `node` down.
     pub fn is_node_down(&self, node: NodeId) -> bool {
         is_node_down(&self.cluster.get_metadata(), node)
+    }
+
+    /// Sets the log replicas that an error of their disk keeps closed, for all clones of this client.
+    pub fn set_closed_replicas(&self, replicas: BTreeSet<(NodeId, LogId)>) {
+        *self.closed_replicas.lock() = replicas;
+    }
+
+    /// Returns whether the replica of `log` on `node` is known to be closed, so that it serves only history files.
+    pub fn is_replica_closed(&self, node: NodeId, log: LogId) -> bool {
+        self.closed_replicas.lock().contains(&(node, log))
     }
 
     async fn call_source(&self, source: HistorySource, operation: HistoryOperation) -> HistoryResponse {

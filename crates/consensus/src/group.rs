@@ -244,6 +244,11 @@ impl Group {
         self.replica.snapshots.is_retrying()
     }
 
+    /// Returns the error of the write that the log is retrying. Unlike the status, it is known before Raft has started.
+    pub fn get_write_error(&self) -> Option<String> {
+        self.replica.wal.get_error()
+    }
+
     /// Opens the current snapshot.
     pub async fn open_snapshot(&self) -> Result<Option<Snapshot>> {
         let replica = self.replica.clone();

@@ -152,6 +152,7 @@ impl Leader {
             (Report::LogStatus(status), Some(record)) => record.record_log_status(status, self.active_ms),
             (Report::Archives(archives), Some(record)) => record.archives = archives,
             (Report::CompleteHistories(logs), Some(record)) => record.complete_histories = logs,
+            (Report::RemovalFailure(has_failed), Some(record)) => record.has_removal_failed = has_failed,
             (Report::RoundTrips(round_trips_ms), Some(record)) => record.round_trips_ms = round_trips_ms,
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
             (Report::Lookups(demands), Some(_)) => self.copies.record_demands(node, demands),
@@ -483,6 +484,10 @@ impl WorkerHealth for ReportedHealth<'_> {
 
     fn has_failed(&self, node: NodeId, log: LogId) -> bool {
         self.monitor.find_failure_duration_ms(node, log, self.active_ms).is_some()
+    }
+
+    fn has_disk_error(&self, node: NodeId) -> bool {
+        self.monitor.has_disk_error(node)
     }
 
     fn is_lost(&self, node: NodeId, log: LogId) -> bool {

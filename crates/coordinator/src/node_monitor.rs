@@ -25,6 +25,8 @@ pub(crate) struct NodeRecord {
     pub(crate) logs: BTreeMap<LogId, LogStatus>,
     /// Since when each replica in `logs` that has failed reports that.
     failed_since_ms: BTreeMap<LogId, u64>,
+    /// Whether this ingest worker fails to delete the directory of an unassigned log.
+    pub(crate) has_removal_failed: bool,
     pub(crate) archives: BTreeMap<PartitionId, ArchiveStatus>,
     /// The logs whose archives and held changes this ingest worker has copied.
     pub(crate) complete_histories: Vec<LogId>,
@@ -133,6 +135,11 @@ impl NodeMonitor {
     /// Returns for how long the replica of `log` on `node` has failed, if it has.
     pub(crate) fn find_failure_duration_ms(&self, node: NodeId, log: LogId, now_ms: u64) -> Option<u64> {
         Some(now_ms.saturating_sub(*self.nodes.get(&node)?.failed_since_ms.get(&log)?))
+    }
+
+    /// Returns whether `node` reports an error of its disk for any log, assigned or not.
+    pub(crate) fn has_disk_error(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|record| record.has_removal_failed || !record.failed_since_ms.is_empty())
     }
 
     /// Forgets the reports of log replicas that no longer exist. A later replica on the same node starts empty.

@@ -27,6 +27,8 @@ pub(crate) trait WorkerHealth {
     fn has_lease_expired(&self, node: NodeId) -> bool;
     /// Returns whether an error of its disk keeps the replica of `log` on `node` out of its group.
     fn has_failed(&self, node: NodeId, log: LogId) -> bool;
+    /// Returns whether `node` reports an error of its disk, so that a new replica may fail there.
+    fn has_disk_error(&self, node: NodeId) -> bool;
     /// Returns whether `node` has been silent, or its replica of `log` has failed, for long enough to lose that replica.
     fn is_lost(&self, node: NodeId, log: LogId) -> bool;
     /// Returns whether the replicas of `log` have copied its archives and held changes from the former ones.
@@ -107,7 +109,7 @@ pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &imp
         if metadata.logs.contains_key(&id) {
             continue;
         }
-        let Some(mut replicas) = choose_first_members(&workers, replica_count, &mut loads) else { break };
+        let Some(mut replicas) = choose_first_members(&workers, replica_count, &mut loads, health) else { break };
         let live_replicas: Vec<_> = replicas.iter().copied().filter(|node| is_up(metadata, *node)).collect();
         let leader = leaders.add_replica(&live_replicas, &[]);
         replicas.sort_by_key(|node| Some(*node) != leader);
@@ -128,9 +130,19 @@ pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &imp
     changes
 }
 
-/// Chooses the `replica_count` members of a new log, of which a majority is up. If the eligible `workers` are too few, it
-/// adds workers that are down, and then draining ones that are still members of other logs.
-fn choose_first_members(workers: &[NodeId], replica_count: usize, loads: &mut Loads) -> Option<Vec<NodeId>> {
+fn list_healthy_workers(workers: &[NodeId], health: &impl WorkerHealth) -> Vec<NodeId> {
+    workers.iter().copied().filter(|node| !health.has_disk_error(*node)).collect()
+}
+
+/// Chooses the `replica_count` members of a new log, of which a majority is up. If too few eligible `workers` are healthy, it adds
+/// those with disk errors, then workers that are down, and then draining ones that are still members of other logs.
+fn choose_first_members(
+    workers: &[NodeId],
+    replica_count: usize,
+    loads: &mut Loads,
+    health: &impl WorkerHealth,
+) -> Option<Vec<NodeId>> {
+    let healthy = list_healthy_workers(workers, health);
     let metadata = loads.metadata;
     let list_workers = |is_selected: &dyn Fn(&NodeDescriptor) -> bool| -> Vec<NodeId> {
         metadata.list_nodes(Role::Ingest).filter(|node| is_selected(node)).map(|node| node.id).collect()
@@ -140,7 +152,7 @@ fn choose_first_members(workers: &[NodeId], replica_count: usize, loads: &mut Lo
     let mut replicas = Vec::new();
     for _ in 0..replica_count {
         let choose_from = |candidates| choose_worker(metadata, candidates, &replicas, |node| loads.get_load(node));
-        replicas.push([workers, &down, &draining].into_iter().find_map(choose_from)?);
+        replicas.push([&healthy, workers, &down, &draining].into_iter().find_map(choose_from)?);
     }
     has_majority(&replicas, |node| is_up(metadata, node)).then(|| {
         replicas.iter().for_each(|node| loads.count_replica(*node));
@@ -194,7 +206,9 @@ fn replace_log_replica(
     let staying: Vec<NodeId> = log.replicas.iter().copied().filter(|node| *node != leaving).collect();
     let candidates: Vec<NodeId> =
         workers.iter().copied().filter(|node| *node != leaving && !health.has_failed(*node, id)).collect();
-    let joining = loads.add_replica(&candidates, &staying)?;
+    let joining = loads
+        .add_replica(&list_healthy_workers(&candidates, health), &staying)
+        .or_else(|| loads.add_replica(&candidates, &staying))?;
     let mut retiring: Vec<NodeId> = log.retiring.iter().copied().filter(|node| *node != joining).collect();
     retiring.insert(if is_committed { 0 } else { retiring.len() }, leaving);
     let (replicas, membership_version) = ([staying, vec![joining]].concat(), log.membership_version + 1);

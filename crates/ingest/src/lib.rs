@@ -13,6 +13,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod checkpoint;
+mod closed_replicas;
 mod frontiers;
 mod protocol;
 mod replica;

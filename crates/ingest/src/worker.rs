@@ -10,7 +10,7 @@ use tidemark_catalog::metadata::{LogDescriptor, Metadata};
 use tidemark_client::{ControlClient, NodeContext};
 use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, IncarnationSource, RaftHost};
 use tidemark_dataplane::PartitionHost;
-use tidemark_protocol::control::LogStatus;
+use tidemark_protocol::control::{LogStatus, Report};
 use tidemark_protocol::write::{LogAdminRequest, LogReplicaStatus, MAX_SUBMISSION_BYTES, WriteRequest, WriteResponse};
 use tidemark_repr::{LogId, LogPosition, PartitionId, Timestamp};
 use tidemark_runtime::{Service, serve_requests};
@@ -18,6 +18,7 @@ use tidemark_timeline::CutHistory;
 use tokio::sync::mpsc;
 
 use crate::Config;
+use crate::closed_replicas::follow_closed_replicas;
 use crate::frontiers::FrontierReporter;
 use crate::replica::ReplicaHandle;
 
@@ -48,6 +49,8 @@ struct Worker {
     replicas: RwLock<BTreeMap<LogId, ReplicaHandle>>,
     /// Why each of the other assigned logs has no running replica.
     storage_errors: RwLock<BTreeMap<LogId, String>>,
+    /// Why the directories of unassigned logs cannot be deleted. It shows a failed disk after its replicas have moved.
+    removal_errors: RwLock<BTreeMap<LogId, String>>,
     /// The logs that existed once this process had registered. No earlier process of the node has had any other.
     preexisting_logs: BTreeSet<LogId>,
     /// The logs whose replica has failed in this process.
@@ -82,6 +85,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         log_directory,
         replicas: RwLock::default(),
         storage_errors: RwLock::default(),
+        removal_errors: RwLock::default(),
         preexisting_logs,
         restarted_logs: RwLock::default(),
     });
@@ -91,6 +95,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         () = serve_requests(&node.network, Service::Write, move |request| router.route_request(request)) => Ok(()),
         () = serve_requests(&node.network, Service::Admin, handle_admin_request) => Ok(()),
         () = context.frontiers.follow_publications() => Ok(()),
+        () = follow_closed_replicas(context.host.get_history_client()) => Ok(()),
         result = worker.follow_metadata(storage_failure_receiver) => result,
         superseded = worker.raft.wait_until_superseded() => Err(superseded.into()),
         Some(error) = failure.recv() => Err(error),
@@ -130,8 +135,9 @@ impl Worker {
             LogAdminRequest::ListReplicas => true,
             LogAdminRequest::ForceRejoin { lost_nodes } => replica.force_rejoin(lost_nodes),
         });
-        let errors = self.storage_errors.read();
-        let failed = errors.iter().filter(|_| matches!(request, LogAdminRequest::ListReplicas));
+        let (errors, removal_errors) = (self.storage_errors.read(), self.removal_errors.read());
+        let failed =
+            errors.iter().chain(removal_errors.iter()).filter(|_| matches!(request, LogAdminRequest::ListReplicas));
         let failed = failed.map(|(&log, error)| LogReplicaStatus {
             log,
             is_leader: false,
@@ -155,7 +161,7 @@ impl Worker {
             let metadata = updates.borrow_and_update().clone();
             self.apply_metadata(&metadata).await?;
             loop {
-                let has_errors = !self.storage_errors.read().is_empty();
+                let has_errors = !self.storage_errors.read().is_empty() || !self.removal_errors.read().is_empty();
                 tokio::select! {
                     result = updates.changed() => break result?,
                     () = tokio::time::sleep(OPEN_RETRY_INTERVAL), if has_errors => break,
@@ -207,10 +213,23 @@ impl Worker {
         let missing = assigned.into_iter().filter(|(log, _)| !self.replicas.read().contains_key(log));
         let starts: Vec<_> = missing.map(|(&log, descriptor)| self.start_replica(log, descriptor)).collect();
         let results = futures::future::join_all(starts).await;
+        let mut removal_errors = BTreeMap::new();
         for &log in unassigned.into_keys() {
-            self.remove_replica(log).await;
+            if let Err(error) = self.remove_replica(log).await {
+                tracing::warn!(%log, %error, "cannot delete the files of a removed log replica");
+                removal_errors.insert(log, format!("cannot delete the directory of this unassigned log: {error}"));
+            }
         }
+        self.set_removal_errors(removal_errors);
         results.into_iter().collect()
+    }
+
+    fn set_removal_errors(&self, errors: BTreeMap<LogId, String>) {
+        let has_failed = !errors.is_empty();
+        let had_failed = !std::mem::replace(&mut *self.removal_errors.write(), errors).is_empty();
+        if has_failed != had_failed {
+            self.context.control.send_report(Report::RemovalFailure(has_failed));
+        }
     }
 
     /// Returns the last entry of `log` that a cut names. It waits for as long as the coordinators have no leader.
@@ -254,7 +273,7 @@ impl Worker {
     }
 
     /// Stops the replica of a log whose other members no longer need it, and deletes its files.
-    async fn remove_replica(&self, log: LogId) {
+    async fn remove_replica(&self, log: LogId) -> std::io::Result<()> {
         self.stop_replica(log).await;
         self.clear_storage_error(log);
         let directory = self.log_directory.join(log.to_string());
@@ -262,7 +281,8 @@ impl Worker {
         match removal.await.unwrap_or_else(|error| Err(error.into())) {
             Ok(()) => tracing::info!(%log, "removed a log replica"),
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
-            Err(error) => tracing::warn!(%log, %error, "cannot delete the files of a removed log replica"),
+            Err(error) => return Err(error),
         }
+        Ok(())
     }
 }

@@ -141,6 +141,8 @@ pub enum Report {
     Loads(Vec<PartitionLoad>),
     /// The logs whose archives and held changes an ingest worker has, as far as their other members have them.
     CompleteHistories(Vec<LogId>),
+    /// Whether an ingest worker fails to delete the directory of a log that it is no member of.
+    RemovalFailure(bool),
 }
 
 /// A starting node's description of itself.

@@ -40,6 +40,7 @@ enum ReportKey {
     Holds,
     Archives,
     RoundTrips,
+    RemovalFailure,
     Lookups,
     CopyCapacity,
     Loads,
@@ -60,6 +61,7 @@ impl ReportKey {
             Report::Holds(_) => Self::Holds,
             Report::Archives(_) => Self::Archives,
             Report::RoundTrips(_) => Self::RoundTrips,
+            Report::RemovalFailure(_) => Self::RemovalFailure,
         }
     }
 }

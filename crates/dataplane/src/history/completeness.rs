@@ -18,6 +18,9 @@ pub(super) struct Peers {
     down_nodes: Vec<NodeId>,
     /// A majority has each archived time, so the peers that are up cannot show that one is gone.
     is_majority_down: bool,
+    /// The peers that are up, but whose disk keeps the log closed. They count as down if they do not answer.
+    /// It is empty if they and `down_nodes` are a majority.
+    closed_nodes: Vec<NodeId>,
     /// The number of local files of the partition that were found damaged.
     lost_file_count: u64,
 }
@@ -27,7 +30,14 @@ impl Peers {
         let metadata = host.cluster.get_metadata();
         let nodes = metadata.list_archivers(partition).filter(|node| *node != host.cluster.node_id);
         let (down_nodes, up_nodes): (Vec<_>, Vec<_>) = nodes.partition(|node| host.history_client.is_node_down(*node));
+        let log = metadata.get_archive_log(partition);
+        let is_closed = |node: &NodeId| host.history_client.is_replica_closed(*node, log);
+        let mut closed_nodes: Vec<NodeId> = up_nodes.iter().copied().filter(is_closed).collect();
+        if is_majority(&metadata, partition, &[&down_nodes[..], &closed_nodes].concat()) {
+            closed_nodes.clear();
+        }
         Self {
+            closed_nodes,
             up_sources: up_nodes.into_iter().map(|node| HistorySource::new(node, partition)).collect(),
             is_majority_down: is_majority(&metadata, partition, &down_nodes),
             down_nodes,
@@ -52,7 +62,9 @@ impl Peers {
         let results = futures::future::join_all(calls).await;
         let replies = self.up_sources.iter().zip(results);
         let replies = Vec::from_iter(replies.filter_map(|(source, result)| Some((*source, result.ok()?.ok()?))));
-        let is_conclusive = replies.len() == self.up_sources.len() && !self.is_majority_down;
+        let mut required = self.up_sources.iter().filter(|source| !self.closed_nodes.contains(&source.node));
+        let is_conclusive =
+            required.all(|source| replies.iter().any(|(other, _)| other == source)) && !self.is_majority_down;
         (replies, is_conclusive)
     }
 }
@@ -78,8 +90,12 @@ impl Completeness {
         let lost_file_count = host.history.get_files(partition).lost_file_count;
         let mut comparison = self.0.lock();
         comparison.take_if(|peers| {
+            let has_reopened = |node: &NodeId| {
+                !host.history_client.is_replica_closed(*node, host.cluster.get_metadata().get_archive_log(partition))
+            };
             peers.lost_file_count != lost_file_count
                 || peers.down_nodes.iter().any(|node| !host.history_client.is_node_down(*node))
+                || peers.closed_nodes.iter().any(has_reopened)
         });
         comparison.is_some()
     }
@@ -87,7 +103,10 @@ impl Completeness {
     pub fn record_comparison(&self, mut peers: Peers) {
         let mut comparison = self.0.lock();
         if let Some(previous) = comparison.as_ref().filter(|other| other.lost_file_count == peers.lost_file_count) {
-            peers.down_nodes.retain(|node| previous.down_nodes.contains(node));
+            let was_unavailable =
+                |node: &NodeId| previous.down_nodes.contains(node) || previous.closed_nodes.contains(node);
+            peers.down_nodes.retain(was_unavailable);
+            peers.closed_nodes.retain(was_unavailable);
         }
         *comparison = Some(peers);
     }

@@ -14,6 +14,7 @@ use tidemark_repr::{Diff, NodeId, PartitionId, Timestamp, UpdateBatch, work};
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_store::Changes;
 
+use super::completeness::is_majority;
 use super::directory::{PartReader, count_batch_bytes};
 use super::survey::find_earlier_span;
 use super::{HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile};
@@ -133,6 +134,7 @@ impl ArchiveCopier {
             (*node != cluster.node_id, Some(*node) != last_node, is_expiring && !archivers.contains(node))
         });
         let (mut result, mut witnesses) = (SearchResult::default(), Vec::new());
+        let (log, mut closed_nodes) = (metadata.get_archive_log(self.archive), Vec::new());
         for (partition, node) in candidates {
             let response = self.client.fetch_span(HistorySource::new(node, partition), from).await;
             witnesses.extend(response.is_ok().then_some(node));
@@ -146,9 +148,15 @@ impl ArchiveCopier {
                 }
                 Ok(_) => {}
                 Err(_) if self.client.is_node_down(node) => {}
+                Err(_) if self.client.is_replica_closed(node, log) => closed_nodes.push(node),
                 Err(_) if archivers.contains(&node) => result.has_silent_archiver = true,
                 Err(_) => result.has_silent_replica = true,
             }
+        }
+        if !closed_nodes.is_empty() {
+            let is_unavailable = |node: &NodeId| closed_nodes.contains(node) || self.client.is_node_down(*node);
+            let unavailable_nodes: Vec<NodeId> = archivers.iter().copied().filter(is_unavailable).collect();
+            result.has_silent_archiver |= is_majority(&metadata, self.archive, &unavailable_nodes);
         }
         if self.is_backup {
             let known_since = result.best.map_or(Timestamp::MAX, |(_, span)| span.since);

@@ -147,6 +147,11 @@ impl PartitionHost {
         Self::start_services(node.into(), config, &node.data_directory, Some(node.control.clone()))
     }
 
+    /// Returns the client with which this worker copies history from its peers.
+    pub fn get_history_client(&self) -> &HistoryClient {
+        &self.state.history_client
+    }
+
     fn start_services(
         cluster: ClusterView,
         config: HostConfig,

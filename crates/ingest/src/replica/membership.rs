@@ -48,13 +48,14 @@ pub(super) async fn follow_membership(context: Arc<ReplicaContext>) {
         }
         context.group.set_exclusion(metadata.find_exclusion(context.log).cloned());
         let awaited_peers = status.awaited_peers.clone();
+        let cannot_join = !status.voters.contains(&control.get_node_id()) && context.group.get_write_error().is_some();
         let report = LogStatus {
             log: context.log,
             recoverable_timestamp: *recoverable_updates.borrow_and_update(),
             is_leader: context.group.is_leading_quorum(),
             confirmed_version,
             awaited_peers,
-            has_failed: context.group.is_installation_failing(),
+            has_failed: cannot_join || context.group.is_installation_failing(),
         };
         if reported.as_ref() != Some(&report) {
             control.report_log_status(reported.insert(report).clone());

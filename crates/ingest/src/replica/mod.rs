@@ -106,7 +106,7 @@ impl ReplicaHandle {
             awaited_peers: status.awaited_peers,
             applied_timestamp: context.applied_timestamp.load(Ordering::Relaxed),
             checkpoint_timestamp: context.checkpoint_timestamp.load(Ordering::Relaxed),
-            storage_error: status.storage_error,
+            storage_error: status.storage_error.or_else(|| context.group.get_write_error()),
             has_complete_history: context.worker.host.has_complete_history(context.log),
             node: context.worker.control.get_node_id(),
         }

@@ -186,6 +186,7 @@ fn feed_messages_keep_their_bytes() {
             statistics: build_statistics(),
         }]),
         Report::CompleteHistories(vec![LogId(1)]),
+        Report::RemovalFailure(true),
     ];
     let reports = reports.map(|report| FeedRequest::Reports(vec![NodeReport { node: NODE, sequence: (1, 2), report }]));
     let mut encodings = Encodings::default();

@@ -83,3 +83,61 @@ async fn a_replica_that_stays_closed_blocks_no_restart_and_is_replaced() {
     deployment.kill_processes("ingest-0").await;
     insert_and_check_items(&client, 22).await;
 }
+
+/// Restarts `name` with a `logs` directory in which every operation fails, and returns its path.
+async fn restart_with_failed_disk(deployment: &mut Deployment, name: &str) -> std::path::PathBuf {
+    deployment.kill_processes(name).await;
+    let directory = deployment.get_path(name).join("logs");
+    fs::remove_dir_all(&directory).ok();
+    std::os::unix::fs::symlink(&directory, &directory).unwrap();
+    deployment.start_process(name, &[]).await;
+    deployment.wait_until_unready(name, "log 0 has a storage error").await;
+    directory
+}
+
+#[tokio::test]
+async fn spare_workers_with_failed_disks_are_unready_and_get_no_new_logs() {
+    let mut deployment = Deployment::start(1, 3).await;
+    let client = deployment.connect("frontend-0").await;
+    let mut directories = Vec::new();
+    for name in ["ingest-3", "ingest-4"] {
+        deployment.start_process(name, &[]).await;
+        deployment.wait_until_ready(name).await;
+        directories.push(restart_with_failed_disk(&mut deployment, name).await);
+    }
+    insert_and_check_items(&client, 21).await;
+    query_rows(&client, SCHEMA).await;
+    query_rows(&client, "INSERT INTO parts SELECT generate_series(1, 30)").await;
+    assert_eq!(query_rows(&client, "SELECT count(*) FROM parts").await, ["30"]);
+    for directory in directories {
+        fs::remove_file(directory).unwrap();
+    }
+    deployment.wait_until_all_ready().await;
+}
+
+#[tokio::test]
+async fn the_peers_of_a_closed_replica_start_an_archive() {
+    let mut deployment = Deployment::start(1, 3).await;
+    deployment.kill_processes("coordinator-0").await;
+    deployment.start_process("coordinator-0", &["--default-history=1s", "--resume-history=1s"]).await;
+    let client = deployment.connect("frontend-0").await;
+    let timestamp = query_rows(&client, "SELECT mz_now() FROM items LIMIT 1").await.remove(0);
+    restart_with_failed_disk(&mut deployment, "ingest-1").await;
+    // The archive must start after the table's creation, because only skipping a time needs the other replicas.
+    let (old_read, mut row_count) = (format!("SELECT count(*) FROM items AS OF {timestamp}"), 20);
+    wait_until(async || {
+        row_count += 1;
+        insert_and_check_items(&client, row_count).await;
+        client.simple_query(&old_read).await.err().ok_or(format!("{timestamp} is not compacted"))
+    })
+    .await;
+    query_rows(&client, "ALTER TABLE items SET (RETAIN HISTORY FOR '1h')").await;
+    wait_until(async || {
+        let copy_count = query_rows(&client, "SELECT 1 FROM tidemark.archives").await.len();
+        (copy_count >= 2).then_some(()).ok_or(format!("{copy_count} archive copies"))
+    })
+    .await;
+    deployment.kill_processes("ingest-2").await;
+    deployment.start_nodes("ingest-2").await;
+    deployment.wait_until_ready("ingest-2").await;
+}

@@ -38,16 +38,7 @@ async fn start_with_small_disk(size_mib: u64, flags: &[&str]) -> (TestCluster, C
 async fn start_with_mount(path: &str, size_mib: u64, flags: &[&str]) -> (TestCluster, Client, PathBuf) {
     let directory = tempfile::tempdir().unwrap();
     let mount_point = directory.path().join(path);
-    std::fs::create_dir_all(&mount_point).unwrap();
-    let options = format!("size={size_mib}m");
-    assert!(
-        Command::new("mount")
-            .args(["-t", "tmpfs", "-o", &options, "tmpfs"])
-            .arg(&mount_point)
-            .status()
-            .unwrap()
-            .success()
-    );
+    mount_disk(&mount_point, size_mib);
     let cluster = TestCluster::start_in(directory, &build_flags(flags));
     let client = cluster.connect(0).await;
     query_rows(&client, "CREATE TABLE pages (id int PRIMARY KEY, body text)").await;
@@ -75,6 +66,19 @@ async fn wait_until_stored(client: &Client, mount_point: &Path, marker: &str) {
         status.success().then_some(()).ok_or(format!("the replica has not stored {marker:?}"))
     })
     .await;
+}
+
+fn mount_disk(mount_point: &Path, size_mib: u64) {
+    std::fs::create_dir_all(mount_point).unwrap();
+    let options = format!("size={size_mib}m");
+    assert!(
+        Command::new("mount")
+            .args(["-t", "tmpfs", "-o", &options, "tmpfs"])
+            .arg(mount_point)
+            .status()
+            .unwrap()
+            .success()
+    );
 }
 
 fn fill_disk(mount_point: &Path) {
@@ -139,4 +143,41 @@ async fn a_small_archive_is_written_to_a_small_disk() {
     replace_row(&client, "'retained'").await;
     crate::common::wait_until_rows(&client, "SELECT file_bytes > 0 FROM tidemark.archives", &["t"]).await;
     unmount_disk(&mount_point);
+}
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
+async fn a_joining_replica_on_a_full_disk_is_replaced() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=5"]));
+    query_rows(&cluster.connect(0).await, "CREATE TABLE pages (id int PRIMARY KEY, body text)").await;
+    replace_row(&cluster.connect(0).await, "'initial'").await;
+    let list_replicas = || String::from_utf8(cluster.run_tool(&["logs"]).stdout).unwrap();
+    let (members, spares) = wait_until(async || {
+        let (text, names) = (list_replicas(), (0..5).map(|index| format!("ingest-{index}")));
+        let (members, spares): (Vec<_>, Vec<_>) = names.partition(|name| text.contains(name));
+        (members.len() == 3).then_some((members, spares)).ok_or(text)
+    })
+    .await;
+    let get_mount_point = |name: &str| cluster.get_directory().join(name).join("logs");
+    for name in &spares {
+        mount_disk(&get_mount_point(name), 8);
+        fill_disk(&get_mount_point(name));
+    }
+    let wait_for_spare = async |state: &str| {
+        wait_until(async || {
+            let text = list_replicas();
+            let has_state = |name: &String| text.lines().any(|line| line.contains(name) && line.contains(state));
+            spares.iter().position(has_state).ok_or(text)
+        })
+        .await
+    };
+    cluster.get_node(&members[0]).send_signal(libc::SIGSTOP);
+    let full_index = wait_for_spare("No space left").await;
+    unmount_disk(&get_mount_point(&spares[1 - full_index]));
+    assert_eq!(wait_for_spare("follower").await, 1 - full_index);
+    cluster.get_node(&members[0]).send_signal(libc::SIGCONT);
+    unmount_disk(&get_mount_point(&spares[full_index]));
 }
