@@ -12,10 +12,13 @@ async fn an_overloaded_view_abandons_its_backlog() {
             SELECT count(*) FROM jobs, generate_series(1, size) step WHERE md5(repeat(step::text, 1000)) <> ''";
     query_rows(&client, schema).await;
     assert_eq!(query_rows(&client, "TABLE work").await, ["1"]);
+    // The lag bound follows the only view, so pacing would otherwise slow the updates until no backlog forms.
+    cluster.get_node("compute-0").send_signal(libc::SIGSTOP);
     for size in 20_000..20_150 {
         query_rows(&client, &format!("UPDATE jobs SET size = {size}")).await;
     }
     query_rows(&client, "UPDATE jobs SET size = 7").await;
+    cluster.get_node("compute-0").send_signal(libc::SIGCONT);
     wait_for_metric(&cluster, "compute-0", "tidemark_view_rebuilds_total", |count| count > 0.0).await;
     assert_eq!(query_rows(&client, "TABLE work").await, ["7"]);
 }
