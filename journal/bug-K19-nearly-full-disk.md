@@ -19,3 +19,6 @@ segments shrink with the free space.
 
 **Tests.** `a_small_archive_is_written_to_a_small_disk` in `resource_limits`. The simulator now has disks of 16 MiB
 with drains, restores, repartitioning and an exceeded budget.
+
+**Still open.** History that outgrows its quarter of a small disk still waits. In simulator seed 415 at c966a4c, a worker with an empty disk of 16 MiB could not copy
+its archives and stayed unready.

@@ -20,3 +20,6 @@ Two reads of a plain view are two evaluations, for which SQL allows different ti
 plan, with the mixed rows, until it is created again.
 
 **Test.** `all_readers_of_a_subquery_see_the_same_tied_row` (relational).
+
+**Still open,** found by a tester of the second fix (`outer_order_by_mixes_tied_rows.py`). The parser finishes `reference_count` before it merges an `ORDER BY` outside
+the parentheses. That tester also once saw a regression: an unread `mz_now()` column of a correlated `WITH` query with two references gives 0A000 in a new materialized view.

@@ -13,3 +13,6 @@ new relation, so a resume with the same text is refused.
 **Cost.** Such a subscriber must qualify the name or take a snapshot.
 
 **Test.** `a_subscription_ends_when_its_resume_would_follow_other_rows`.
+
+**Still open,** found by a tester of the fix (`resume_follows_granted_relation.py`). For an ordinary role, a `GRANT SELECT` on the new table, or a grant or revocation
+of `USAGE`, still moves a resume to the other table. By reading, `check_meaning` ignores the compile error 42501, and `check_definitions` tests no grants of schemas. Nothing is tried yet.

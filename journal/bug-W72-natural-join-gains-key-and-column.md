@@ -13,3 +13,6 @@
 **Open, by reading.** So `DISTINCT *`, a set operation or ties of a `LIMIT` over `*` still continue, and a later resume has more columns and can have other rows.
 
 **Test.** `a_subscription_ends_when_its_resume_would_follow_other_rows`.
+
+**More is open,** found by a tester of the fix (`second_resume_changes_rows.py`). A subscriber that is disconnected during the migration crosses it unchecked, because
+`SubscribedQuery::new` takes the column counts of the current catalog. `to_jsonb(t), *` and a new column that hides an outer one diverge too. Nothing is tried yet.
