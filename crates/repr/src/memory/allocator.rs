@@ -23,8 +23,6 @@ const MAX_PENDING_BYTES: usize = 64 << 10;
 /// Up to this size, mimalloc's size classes are at most [`SMALL_CLASS_STEP_BYTES`] apart.
 const MAX_SMALL_CLASS_BYTES: usize = 128;
 const SMALL_CLASS_STEP_BYTES: usize = 16;
-/// The size of mimalloc's smallest pages.
-const MIN_RELEASED_KIB: std::ffi::c_long = 64;
 
 #[global_allocator]
 static ALLOCATOR: AccountingAllocator = AccountingAllocator;
@@ -154,8 +152,6 @@ pub fn measure_retained_bytes<T>(create_value: impl FnOnce() -> T) -> (T, usize)
 /// Returns the pages that have been free for a few seconds to the operating system. The allocator does that by itself
 /// only while it is in use. It can block for as long as the system takes to unmap them.
 pub fn release_free_memory() {
-    // By default only whole huge pages are returned, so a few remaining allocations keep most of the peak resident.
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, MIN_RELEASED_KIB);
     mimalloc::collect(false);
 }
 
