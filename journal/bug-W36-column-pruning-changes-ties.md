@@ -21,5 +21,10 @@ plan, with the mixed rows, until it is created again.
 
 **Test.** `all_readers_of_a_subquery_see_the_same_tied_row` (relational).
 
-**Still open,** found by a tester of the second fix (`outer_order_by_mixes_tied_rows.py`). The parser finishes `reference_count` before it merges an `ORDER BY` outside
-the parentheses. That tester also once saw a regression: an unread `mz_now()` column of a correlated `WITH` query with two references gives 0A000 in a new materialized view.
+**Two further forms,** found by a tester of the second fix:
+
+- The parser finished `reference_count` before it merged an `ORDER BY` outside the parentheses. It now resumes counting for the outer clauses
+  (`a_reference_outside_the_parentheses_sees_the_same_tied_row`).
+- The filter also read an unread `mz_now()` column, which gave 0A000 in a new materialized view or a subscription. `logical/ties.rs` removes it for
+  the columns that derive from `mz_now()`. No copy in a dataflow can read those, so the copies still agree. Omitting the whole filter would have mixed the rows
+  again (`an_unread_clock_column_is_no_tie_breaker_of_a_dataflow`). Such a view of the last release has no filter, and had the same rows after the upgrade.

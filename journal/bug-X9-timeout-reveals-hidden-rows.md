@@ -28,8 +28,8 @@ A list of permitted functions for constants would turn `key = md5($1)` into a sc
 **Materialized views.** A role's own view over a temporal plain view was ready after 0.26 s or 0.02 s, depending on a hidden price. Its
 dataflow now keeps that barrier. Measuring it showed another way: a partition computed the key of a join or a window directly on the table,
 before the plain view's filter (0.73 s or 0.02 s). The test of a computed key now follows that filter, and stays above a barrier.
-A view that is already split keeps its stages until they are planned again. Those must have the same errors as a new plan, so the
-barrier is still dropped if an expression below it can reject a row, such as a cast from text. That case stays open (`own_view_reveals_future_row.py`).
+A view of an earlier release must keep the errors of its stored stages. At first I therefore dropped the barrier whenever an expression below it
+could reject a row, which left the leak open for those. Now the barrier itself says whether an earlier release stored it (W62), and a new view always keeps it.
 
 **What remains.** The rows that pass a pushed comparison still take time and memory. With a hidden text of 900 kB,
 `price = N AND note ILIKE '%xy%'` took 100 times as long for the right price (`duration_reveals_hidden_value.py`). Merely fetching that
@@ -38,7 +38,7 @@ comparison closes this, which is rejected above.
 
 **Cost.** Other predicates, such as `document @> $1`, run above a barrier that does more than filter one table. That includes
 `WITH ... AS MATERIALIZED`. A join by a column of a barrier view can take further round trips.
-A temporal filter below a barrier holds the rows that a slow predicate above it rejects, and can overflow for them.
+A temporal filter below a barrier holds the rows that a slow predicate above it rejects, and can fail for them.
 
 **Tests.** `a_slow_predicate_sees_no_hidden_row` and `a_join_looks_up_no_key_of_a_hidden_row` (access),
 `a_slow_expression_of_a_materialized_view_sees_no_hidden_row` (access), and

@@ -1,4 +1,4 @@
-"""A view sums a float frame whose start moves again for each row, at every change (C75).
+"""A view computes the deviation of a float frame whose start moves again for each row, at every change (C75).
 
 With `--control` the frame's start is fixed.
 """
@@ -14,7 +14,8 @@ connection = start_small_cluster().open_connection(socket_timeout=90)
 def measure_update_seconds(type_name):
     connection.run_query(f"""CREATE TABLE legs (id int PRIMARY KEY, distance {type_name});
         INSERT INTO legs SELECT i, i * 0.1 FROM generate_series(1, 20000) i;
-        CREATE MATERIALIZED VIEW totals AS SELECT id, sum(distance) OVER (ORDER BY id ROWS BETWEEN {FRAME}) FROM legs""")
+        CREATE MATERIALIZED VIEW totals AS
+            SELECT id, stddev(distance) OVER (ORDER BY id ROWS BETWEEN {FRAME}) FROM legs""")
     connection.run_query("SELECT count(*) FROM totals")
     start_time = time.monotonic()
     connection.run_query("UPDATE legs SET distance = 1 WHERE id = 5")

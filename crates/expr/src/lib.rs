@@ -23,8 +23,8 @@ mod table_function;
 mod time_zone;
 
 pub use aggregate::{
-    Accumulator, AggregateFunction, AggregateKind, ExtremeMultiset, FloatSequence, FloatStatistic, OrderStatistic,
-    SortDirection, is_aggregate, resolve_aggregate,
+    Accumulator, AggregateFunction, AggregateKind, ExtremeMultiset, FloatColumn, FloatSequence, FloatStatistic,
+    OrderStatistic, SortDirection, is_aggregate, resolve_aggregate,
 };
 pub use builtin::{Builtin, list_signatures, quote_identifier};
 pub use cast::{Cast, CastContext, can_cast_implicitly, resolve_cast};

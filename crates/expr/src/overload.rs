@@ -24,7 +24,7 @@ pub(crate) enum Declared {
 #[derive(Debug)]
 pub(crate) struct Signature {
     pub name: &'static str,
-    parameters: Vec<Declared>,
+    pub parameters: Vec<Declared>,
     /// Whether the last parameter repeats.
     is_variadic: bool,
     /// The name, which can be empty, and the type of each result.

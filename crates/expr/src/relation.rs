@@ -192,6 +192,10 @@ pub enum RelationExpr {
     Barrier {
         /// The input.
         input: Box<RelationExpr>,
+        /// Whether predicates that can be slow or build a large value stay above it too. It is false only in plans that were
+        /// stored without this field, in which such a predicate may prevent an error of `input`.
+        #[serde(default)]
+        is_leakproof: bool,
     },
 }
 
@@ -351,7 +355,7 @@ macro_rules! list_inputs {
             | Self::TopK { input, .. }
             | Self::Window { input, .. }
             | Self::Negate { input }
-            | Self::Barrier { input }
+            | Self::Barrier { input, .. }
             | Self::Threshold { input } => vec![input],
             Self::Let { value: first, body: second, .. }
             | Self::BinaryJoin { left: first, right: second, .. }
@@ -549,7 +553,7 @@ impl RelationExpr {
 
     /// Wraps the plan in a [`Barrier`](Self::Barrier).
     pub fn add_barrier(self) -> Self {
-        Self::Barrier { input: Box::new(self) }
+        Self::Barrier { input: Box::new(self), is_leakproof: true }
     }
 
     /// Returns the number of output columns.
@@ -565,7 +569,7 @@ impl RelationExpr {
             | Self::TopK { input, .. }
             | Self::Negate { input }
             | Self::Threshold { input }
-            | Self::Barrier { input } => input.get_arity(),
+            | Self::Barrier { input, .. } => input.get_arity(),
             Self::Recursive { initial, with_ordinality, .. } => initial.get_arity() + usize::from(*with_ordinality),
             Self::Map { input, expressions } => input.get_arity() + expressions.len(),
             Self::Project { columns, .. } => columns.len(),

@@ -358,7 +358,7 @@ impl Compiler<'_> {
             Plan::CopyFrom(plan) => Action::CopyFrom(plan),
             Plan::CopyTo(plan) => Action::CopyTo { source: compile_source(plan.statement)?, options: plan.options },
             Plan::Subscribe(plan) => Action::Subscribe(SubscribePlan {
-                relation: tidemark_sql::optimizer::optimize_subscription(plan.relation, catalog),
+                relation: tidemark_sql::optimizer::optimize_dataflow(plan.relation, catalog),
                 ..plan
             }),
             Plan::Explain(ExplainPlan::Query(plan)) => {

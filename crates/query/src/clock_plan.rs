@@ -85,7 +85,7 @@ impl ClockPlan {
         analysis.check_uses()?;
         let plan_query = |(comparison, mut plan): (_, RelationExpr)| {
             plan.visit_mut(&mut |operator| {
-                if let RelationExpr::Barrier { input } = operator {
+                if let RelationExpr::Barrier { input, .. } = operator {
                     *operator = input.take();
                 }
             });
@@ -130,7 +130,7 @@ fn expand_temporal_views(mut plan: RelationExpr, catalog: &Catalog) -> RelationE
             }
             _ => {}
         });
-        let value = Box::new(RelationExpr::Barrier { input: Box::new(definition.clone()) });
+        let value = Box::new(definition.clone().add_barrier());
         plan = RelationExpr::Let { id, value, body: Box::new(plan) };
     }
     plan

@@ -23,7 +23,7 @@ impl HiddenRows {
     pub fn new(relation: &RelationExpr, catalog: &Catalog, user: &str) -> Self {
         let mut hidden_rows = Self::default();
         relation.visit(&mut |operator| {
-            if let RelationExpr::Barrier { input } = operator
+            if let RelationExpr::Barrier { input, .. } = operator
                 && has_hidden_tables(input, catalog, user)
             {
                 hidden_rows.collections.extend(input.list_collections());

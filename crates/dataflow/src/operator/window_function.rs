@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use tidemark_expr::{
-    Accumulator, AggregateExpr, AggregateFunction, AggregateKind, ColumnOrder, FloatSequence, FrameBound, ScalarExpr,
-    SortDirection, WindowExpr, WindowFrame,
+    Accumulator, AggregateExpr, AggregateFunction, AggregateKind, ColumnOrder, FloatColumn, FloatSequence,
+    FloatStatistic, FrameBound, ScalarExpr, SortDirection, WindowExpr, WindowFrame,
 };
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Arena, Datum, Diff, Row, RowPacker, SqlResult};
@@ -113,6 +113,41 @@ fn find_frame(frame: &WindowFrame, rows: &[InputRow], index: usize) -> Range<usi
     start..end.max(start)
 }
 
+/// Returns the state of `statistic` after the `frame` of each row. As in PostgreSQL, it restarts when the frame's start moves.
+fn aggregate_floats(
+    statistic: FloatStatistic,
+    arguments: &[SqlResult<Option<Vec<Datum<'_>>>>],
+    frame: &WindowFrame,
+    rows: &[InputRow],
+    output: &Output,
+) -> SqlResult<Vec<FloatSequence>> {
+    let (mut values, mut value_offsets) = (Vec::new(), vec![0]);
+    for row_arguments in arguments {
+        if let Ok(Some(row_arguments)) = row_arguments
+            && let Datum::Float(value) = row_arguments[0]
+        {
+            values.push(value);
+        }
+        value_offsets.push(values.len());
+    }
+    let frames = (0..rows.len()).map(|index| find_frame(frame, rows, index));
+    let frames = Vec::from_iter(frames.map(|frame| value_offsets[frame.start]..value_offsets[frame.end]));
+    let runs = Vec::from_iter(frames.chunk_by(|left, right| left.start == right.start));
+    let (column, mut sequences) = (FloatColumn::new(statistic, values), Vec::with_capacity(rows.len()));
+    for runs in runs.chunks(FloatColumn::LANE_COUNT) {
+        output.check_limits(0)?;
+        let first_frames = Vec::from_iter(runs.iter().map(|run| run[0].clone()));
+        for (run, mut sequence) in runs.iter().zip(column.aggregate_frames(&first_frames)) {
+            sequences.push(sequence);
+            for pair in run.windows(2) {
+                column.push_range(&mut sequence, pair[0].end..pair[1].end);
+                sequences.push(sequence);
+            }
+        }
+    }
+    Ok(sequences)
+}
+
 /// An aggregate over a frame that moves forward. Each row is added once and retracted once.
 struct SlidingAggregate<'a> {
     /// If it collects its inputs, its last sort key is the index of the row.
@@ -120,15 +155,21 @@ struct SlidingAggregate<'a> {
     /// For each row: its arguments, nothing if the filter rejects it, or its error.
     arguments: Vec<SqlResult<Option<Vec<Datum<'a>>>>>,
     accumulator: Accumulator,
-    /// Replaces `accumulator` for a sequential aggregate. As in PostgreSQL, it restarts when the frame's start moves.
-    sequence: Option<FloatSequence>,
+    /// Replaces `accumulator` for a sequential aggregate: the state after the frame of each row.
+    sequences: Option<Vec<FloatSequence>>,
     frame: Range<usize>,
     /// The result for `frame`, as a row of one column.
     result: Option<SqlResult<Row>>,
 }
 
 impl<'a> SlidingAggregate<'a> {
-    fn new(aggregate: &'a AggregateExpr, rows: &[InputRow<'a>], arena: &'a Arena, output: &Output) -> SqlResult<Self> {
+    fn new(
+        aggregate: &'a AggregateExpr,
+        frame: &WindowFrame,
+        rows: &[InputRow<'a>],
+        arena: &'a Arena,
+        output: &Output,
+    ) -> SqlResult<Self> {
         let (mut function, is_ordered) = (aggregate.function.clone(), aggregate.follows_input_order());
         function.order.extend(is_ordered.then_some(SortDirection { descending: false, nulls_first: false }));
         let evaluate_arguments = |(row, index): (&InputRow<'a>, i64)| {
@@ -140,14 +181,17 @@ impl<'a> SlidingAggregate<'a> {
             Ok(range.map(|range| columns.drain(range).chain(sort_key).collect()))
         };
         let arguments = rows.iter().zip(0..).map(|row| output.check_limits(0).map(|()| evaluate_arguments(row)));
+        let arguments: Vec<_> = arguments.collect::<SqlResult<_>>()?;
         Ok(Self {
-            arguments: arguments.collect::<SqlResult<_>>()?,
             accumulator: Accumulator::new(&function, aggregate.is_distinct),
-            sequence: match function.kind {
-                AggregateKind::Sequential(statistic) => Some(FloatSequence::new(statistic)),
+            sequences: match function.kind {
+                AggregateKind::Sequential(statistic) => {
+                    Some(aggregate_floats(statistic, &arguments, frame, rows, output)?)
+                }
                 _ => None,
             },
             function,
+            arguments,
             frame: 0..0,
             result: None,
         })
@@ -156,10 +200,7 @@ impl<'a> SlidingAggregate<'a> {
     fn update_rows(&mut self, indexes: Range<usize>, diff: Diff) {
         for arguments in self.arguments[indexes].iter().flatten().flatten() {
             charge_rows(1);
-            match &mut self.sequence {
-                Some(sequence) => sequence.push_value(arguments[0]),
-                None => self.accumulator.update(arguments, diff),
-            }
+            self.accumulator.update(arguments, diff);
             self.result = None;
         }
     }
@@ -167,20 +208,14 @@ impl<'a> SlidingAggregate<'a> {
     /// A row whose arguments fail reports that error itself, and is missing from every frame.
     fn evaluate_row(&mut self, index: usize, frame: Range<usize>, arena: &Arena) -> SqlResult<Datum<'_>> {
         self.arguments[index].as_ref().map_err(Clone::clone)?;
-        if let Some(sequence) = self.sequence.as_mut().filter(|_| frame.start != self.frame.start) {
-            sequence.clear_values();
-            (self.frame, self.result) = (frame.start..frame.start, None);
+        if let Some(sequences) = &self.sequences {
+            return sequences[index].compute_result();
         }
         self.update_rows(self.frame.end..frame.end, 1);
         self.update_rows(self.frame.start..frame.start, -1);
         self.frame = frame;
-        let result = self.result.get_or_insert_with(|| {
-            let datum = match &self.sequence {
-                Some(sequence) => sequence.compute_result()?,
-                None => self.accumulator.finish(&self.function, arena)?,
-            };
-            Ok(Row::pack([datum]))
-        });
+        let result =
+            self.result.get_or_insert_with(|| Ok(Row::pack([self.accumulator.finish(&self.function, arena)?])));
         Ok(result.as_ref().map_err(Clone::clone)?.get_datum(0))
     }
 }
@@ -201,8 +236,8 @@ impl<'a> Evaluator<'a> {
         output: &Output,
     ) -> SqlResult<Self> {
         let sliding_aggregate = match function {
-            WindowExpr::Aggregate(aggregate, _) => {
-                Some(SlidingAggregate::new(aggregate, rows, argument_arena, output)?)
+            WindowExpr::Aggregate(aggregate, frame) => {
+                Some(SlidingAggregate::new(aggregate, frame, rows, argument_arena, output)?)
             }
             _ => None,
         };

@@ -15,7 +15,7 @@ use tidemark_repr::{ScalarType, SqlResult, TimeZone};
 
 pub use accumulator::Accumulator;
 pub use extremes::ExtremeMultiset;
-pub use sequence::{FloatSequence, FloatStatistic};
+pub use sequence::{FloatColumn, FloatSequence, FloatStatistic};
 
 use crate::Resolution;
 use crate::builtin::json_conversion::{JsonAggregate, JsonType};

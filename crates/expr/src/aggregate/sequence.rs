@@ -1,6 +1,9 @@
 //! Float aggregates of rows whose order the query specifies. They round after each row, exactly as PostgreSQL's do.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
+use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Datum, ScalarType, SqlResult};
 
 use super::AggregateKind;
@@ -100,4 +103,74 @@ impl FloatSequence {
             }
         })
     }
+}
+
+/// The inputs of a sequential aggregate in one window partition.
+///
+/// Rounding makes the sum of a frame independent of all sums with another start, so the work is the total size of the
+/// frames. Those sums are computed side by side, which makes one addition cost a fraction of a cycle.
+pub struct FloatColumn {
+    statistic: FloatStatistic,
+    values: Vec<f64>,
+    /// Whether only the total matters, because the result needs no squares and nothing can overflow.
+    needs_only_total: bool,
+}
+
+impl FloatColumn {
+    /// The most frames of one call. Their totals fit half of the 16 vector registers of x86-64.
+    pub const LANE_COUNT: usize = 16;
+    /// The sum of 2^40 such values is a finite `real`, and its square a finite `double precision`.
+    const MAX_SAFE_MAGNITUDE: f64 = 1e25;
+
+    /// Creates the column of the `values` that are not NULL.
+    pub fn new(statistic: FloatStatistic, values: Vec<f64>) -> Self {
+        let needs_only_total = !matches!(statistic, FloatStatistic::Dispersion { .. })
+            && values.iter().all(|value| value.abs() <= Self::MAX_SAFE_MAGNITUDE);
+        Self { statistic, values, needs_only_total }
+    }
+
+    /// Returns the state after the values of each of `frames`, of which there are at most [`Self::LANE_COUNT`].
+    pub fn aggregate_frames(&self, frames: &[Range<usize>]) -> Vec<FloatSequence> {
+        assert!(frames.len() <= Self::LANE_COUNT, "{} frames exceed LANE_COUNT", frames.len());
+        let mut sequences = vec![FloatSequence::new(self.statistic); frames.len()];
+        let shared = frames.iter().cloned().reduce(|left, right| left.start.max(right.start)..left.end.min(right.end));
+        let Some(shared) = shared.filter(|shared| self.needs_only_total && !shared.is_empty()) else {
+            self.push_ranges(&mut sequences, frames.iter().cloned());
+            return sequences;
+        };
+        self.push_ranges(&mut sequences, frames.iter().map(|frame| frame.start..shared.start));
+        let totals = std::array::from_fn(|lane| sequences.get(lane).map_or(0.0, |sequence| sequence.total));
+        let values = &self.values[shared.clone()];
+        charge_rows(values.len());
+        let totals = match self.statistic {
+            FloatStatistic::RealSum => add_to_lanes(totals, values, |total| f64::from(total as f32)),
+            _ => add_to_lanes(totals, values, |total| total),
+        };
+        for (sequence, total) in sequences.iter_mut().zip(totals) {
+            (sequence.count, sequence.total) = (sequence.count + shared.len() as f64, total);
+        }
+        self.push_ranges(&mut sequences, frames.iter().map(|frame| shared.end..frame.end));
+        sequences
+    }
+
+    fn push_ranges(&self, sequences: &mut [FloatSequence], ranges: impl Iterator<Item = Range<usize>>) {
+        sequences.iter_mut().zip(ranges).for_each(|(sequence, range)| self.push_range(sequence, range));
+    }
+
+    /// Appends the values at `indexes` to `sequence`.
+    pub fn push_range(&self, sequence: &mut FloatSequence, indexes: Range<usize>) {
+        charge_rows(indexes.len());
+        self.values[indexes].iter().for_each(|value| sequence.push_value(Datum::Float(*value)));
+    }
+}
+
+type Lanes = [f64; FloatColumn::LANE_COUNT];
+
+fn add_to_lanes(mut totals: Lanes, values: &[f64], round: impl Fn(f64) -> f64) -> Lanes {
+    for value in values {
+        for total in &mut totals {
+            *total = round(*total + value);
+        }
+    }
+    totals
 }

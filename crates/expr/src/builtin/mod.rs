@@ -36,7 +36,7 @@ use tidemark_repr::{
 
 use crate::cost::{CALL_WORK, charge_bytes, charge_call};
 use crate::function::report_bad_arguments;
-use crate::overload::Signature;
+use crate::overload::{Declared, Signature};
 
 pub use string::quote_identifier;
 
@@ -124,6 +124,18 @@ impl Builtin {
     /// Returns the function name or the operator symbol.
     pub fn get_name(&self) -> &'static str {
         strip_parameters(self.definition.declaration)
+    }
+
+    /// Returns the types of the arguments. They have no particular order, and can repeat.
+    pub fn list_argument_types(&self) -> Vec<ScalarType> {
+        let signatures =
+            list_overloads(self.get_name()).filter(|(_, other)| other.declaration == self.get_declaration());
+        let exact_types =
+            signatures.flat_map(|(signature, _)| &signature.parameters).filter_map(|declared| match declared {
+                Declared::Exact(scalar_type) => Some(scalar_type),
+                _ => None,
+            });
+        exact_types.chain(&self.argument_types).copied().collect()
     }
 
     pub(crate) fn get_declaration(&self) -> &'static str {

@@ -196,9 +196,11 @@ fn apply_time_zone(values: &mut Values, text: &str) -> Option<String> {
     let text = match text.strip_prefix("INTERVAL '").and_then(|rest| rest.strip_suffix('\'')) {
         Some(interval) => {
             let offset = Interval::parse(interval).ok().filter(|offset| offset.months == 0 && offset.days == 0)?;
-            offset_name = match i32::try_from(offset.microseconds / 1_000_000).ok()? {
-                0 => "0".to_owned(),
-                offset_s => TimeZone::from_offset(offset_s.max(-i32::MAX)).to_string(),
+            let seconds = (offset.microseconds / 1_000_000).abs();
+            let fields = [seconds / 3600, seconds / 60 % 60, seconds % 60];
+            offset_name = match TimeZone::from_offset_fields(offset.microseconds < 0, fields).ok()? {
+                TimeZone::UTC => "0".to_owned(),
+                zone => zone.to_string(),
             };
             &offset_name
         }

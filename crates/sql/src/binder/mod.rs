@@ -369,7 +369,7 @@ fn build_syntax_error(message: impl Into<String>) -> SqlError {
 }
 
 /// Returns whether equal values of `scalar_type` are always identical, unlike `1.0` and `1.00`.
-fn has_one_representation(scalar_type: ScalarType) -> bool {
+pub(crate) fn has_one_representation(scalar_type: ScalarType) -> bool {
     use ScalarType::*;
     let element_type = scalar_type.get_element_type().unwrap_or(scalar_type);
     !matches!(

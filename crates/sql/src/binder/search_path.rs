@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use tidemark_catalog::{Catalog, CatalogOp, GrantTarget, Item, MaterializedView, Privilege, SYSTEM_SCHEMAS};
-use tidemark_expr::{Function, ScalarExpr};
+use tidemark_expr::{Function, RelationExpr, ScalarExpr};
 use tidemark_repr::Datum;
 
 use crate::definition::PlanFeatures;
@@ -23,7 +23,16 @@ pub(super) fn list_candidate_paths(catalog: &Catalog, item: &Item, view: &Materi
             _ => {}
         }
     }
-    view.plan.visit(&mut |operator| {
+    paths.extend(list_array_paths(&view.plan));
+    let schemas = catalog.list_schemas().map(|(name, _)| name).chain(SYSTEM_SCHEMAS);
+    let schemas = std::iter::once(item.name.schema.as_str()).chain(schemas);
+    schemas.map(|name| vec![name.to_owned()]).chain(paths).chain([Vec::new()]).collect()
+}
+
+/// Lists the arrays of strings that `plan` builds, as the result of `current_schemas` is.
+pub(super) fn list_array_paths(plan: &RelationExpr) -> BTreeSet<Vec<String>> {
+    let mut paths = BTreeSet::new();
+    plan.visit(&mut |operator| {
         for scalar in operator.list_scalars() {
             scalar.visit(&mut |operand| {
                 if let ScalarExpr::Call { function: Function::MakeArray, arguments } = operand {
@@ -32,9 +41,7 @@ pub(super) fn list_candidate_paths(catalog: &Catalog, item: &Item, view: &Materi
             });
         }
     });
-    let schemas = catalog.list_schemas().map(|(name, _)| name).chain(SYSTEM_SCHEMAS);
-    let schemas = std::iter::once(item.name.schema.as_str()).chain(schemas);
-    schemas.map(|name| vec![name.to_owned()]).chain(paths).chain([Vec::new()]).collect()
+    paths
 }
 
 fn convert_to_path<'a>(elements: impl Iterator<Item = Option<Datum<'a>>>) -> Option<Vec<String>> {

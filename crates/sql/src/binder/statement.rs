@@ -16,6 +16,7 @@ use super::view::check_maintainable;
 use super::{Binder, Typed};
 use crate::ast::{CopyDirection, Expr, ObjectName, Query, QueryBody, Show, StatementKind, Subscribe};
 use crate::logical::gate::gate_maintained_subqueries;
+use crate::logical::ties::remove_temporal_tie_breakers;
 use crate::plan::*;
 use crate::{Statement, parse};
 
@@ -234,7 +235,9 @@ impl Binder<'_> {
         if let Some(key) = &subscribe.upsert_key {
             relation_columns = move_key_first(relation_columns, key)?;
         }
-        let relation = gate_maintained_subqueries(self.finish_plan(node, &list_ids(&relation_columns))?);
+        let mut relation = self.finish_plan(node, &list_ids(&relation_columns))?;
+        remove_temporal_tie_breakers(&mut relation);
+        let relation = gate_maintained_subqueries(relation);
         check_maintainable(&relation, "SUBSCRIBE")?;
         let mut columns = vec![Column::new("mz_timestamp", ScalarType::Int8)];
         columns.extend(subscribe.with_progress.then(|| Column::new("mz_progressed", ScalarType::Bool)));

@@ -7,11 +7,12 @@
 use tidemark_catalog::{
     Catalog, CatalogOp, Item, ItemKind, MaterializedView, ViewEnvironment, build_failing_plan, has_load_error,
 };
+use tidemark_expr::RelationExpr;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
 use super::footprint::CatalogReader;
-use super::search_path::{enable_path, list_candidate_paths};
+use super::search_path::{enable_path, list_array_paths, list_candidate_paths};
 use super::view::check_maintainable;
 use crate::BindContext;
 use crate::definition::{PlanFeatures, find_view_source, list_distant_zones, select_nearest_zone};
@@ -113,6 +114,31 @@ fn rebind_definition(
     let features = PlanFeatures::new(&stored.plan);
     let views = list_candidate_paths(catalog, item, stored).into_iter().flat_map(rebind).map(|(view, _)| view);
     Ok(views.min_by_key(|view| features.measure_distance(&view.plan)).unwrap_or(view))
+}
+
+/// Returns whether `search_path` fits the constants of the materialized view `item` better than each path with another plan.
+pub(super) fn matches_search_path(
+    catalog: &Catalog,
+    item: &Item,
+    environment: &ViewEnvironment,
+    search_path: Vec<String>,
+) -> bool {
+    let Some(stored) = item.as_materialized_view().filter(|view| !has_load_error(&view.plan)) else { return false };
+    let features = PlanFeatures::new(&stored.plan);
+    let bind_plan = |path| Some(rebind_with_search_path(catalog, item, stored, environment.clone(), path).ok()?.0.plan);
+    let measure_distance = |plan: &RelationExpr| {
+        (
+            features.measure_distance(plan),
+            list_array_paths(plan) != list_array_paths(&stored.plan),
+            *plan != stored.plan,
+        )
+    };
+    // If a constant derives from the whole path, a longer one fits as well as any other that is wrong.
+    let longer_path = [&search_path[..], &["tidemark".to_owned()]].concat();
+    let Some(plan) = bind_plan(search_path) else { return false };
+    let (distance, other_paths) = (measure_distance(&plan), list_candidate_paths(catalog, item, stored));
+    let mut other_plans = other_paths.into_iter().chain([longer_path]).filter_map(bind_plan);
+    other_plans.all(|other| other == plan || distance < measure_distance(&other))
 }
 
 /// Also returns whether the plan depends on `search_path`.

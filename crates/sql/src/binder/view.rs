@@ -13,9 +13,11 @@ use super::query::{BoundQuery, find_key_indexes};
 use super::scope::{list_ids, rename_columns};
 use super::statement::to_result_columns;
 use super::table::check_columns;
+use super::upgrade::matches_search_path;
 use crate::BindContext;
 use crate::ast::{Alias, CreateView, ObjectName, ViewOptions};
 use crate::logical::gate::gate_maintained_subqueries;
+use crate::logical::ties::remove_temporal_tie_breakers;
 use crate::optimizer::optimize;
 
 impl Binder<'_> {
@@ -69,6 +71,10 @@ impl Binder<'_> {
             changes.operations.push(CatalogOp::DropItems { ids: vec![existing.id], if_exists: true, cascade: false });
         }
         changes.append(self.build_create_item(name, kind, definition.if_not_exists && !definition.or_replace));
+        // Earlier releases have created such views, whose statements can be repeated if they change nothing.
+        if definition.is_materialized && self.reads_search_path && !changes.operations.is_empty() {
+            return Err(SqlError::unsupported("a value that depends on search_path in a materialized view"));
+        }
         Ok(changes)
     }
 
@@ -81,9 +87,6 @@ impl Binder<'_> {
     ) -> SqlResult<(View, BTreeSet<CollectionId>)> {
         self.bind_nested(context, environment, |binder| {
             let mut bound = binder.bind_typed_query(&definition.query)?;
-            if definition.is_materialized && binder.reads_search_path {
-                return Err(SqlError::unsupported("a value that depends on search_path in a materialized view"));
-            }
             let alias = Alias { name: definition.name.name.clone(), columns: definition.columns.clone() };
             rename_columns(&mut bound.columns, &alias)?;
             let environment =
@@ -128,12 +131,26 @@ impl Binder<'_> {
         else {
             return Ok(false);
         };
-        if *stored_plan == new.plan {
+        let mut stored_plan = stored_plan.clone();
+        // The barriers of earlier releases give the same rows.
+        stored_plan.visit_mut(&mut |operator| {
+            if let RelationExpr::Barrier { is_leakproof, .. } = operator {
+                *is_leakproof = true;
+            }
+        });
+        if stored_plan == new.plan {
             return Ok(true);
         }
         // The second binding would fold the identifier that the schema has now, not the one in the stored plan.
         if definition.is_materialized && self.stored.has_schema_oid {
             return Ok(false);
+        }
+        // Likewise it would fold the search path of this session.
+        if definition.is_materialized && self.reads_search_path {
+            let search_path = self.list_search_path().map(str::to_owned).collect();
+            if !matches_search_path(self.catalog.read_all(), existing, &environment, search_path) {
+                return Ok(false);
+            }
         }
         // A plain view has only its literals in the zone of its creation.
         let time_zone = if definition.is_materialized { environment.time_zone } else { context.time_zone };
@@ -155,7 +172,10 @@ impl Binder<'_> {
         let mut order = if is_materialized { RowOrder::default() } else { self.derive_order(&mut node, false) };
         let mut ids = list_ids(&columns);
         convert_to_positions(&mut order.columns, &mut ids);
-        let (plan, columns) = (self.finish_plan(node, &ids)?, to_result_columns(&columns));
+        let (mut plan, columns) = (self.finish_plan(node, &ids)?, to_result_columns(&columns));
+        if is_materialized {
+            remove_temporal_tie_breakers(&mut plan);
+        }
         Ok(View {
             columns,
             key_columns,

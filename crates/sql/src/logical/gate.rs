@@ -139,7 +139,7 @@ pub(crate) fn is_gate(id: LocalId, plan: &RelationExpr) -> bool {
     let (mut reference_count, mut gate_count) = (0, 0);
     plan.visit(&mut |operator| {
         reference_count += usize::from(is_reference(operator));
-        if let RelationExpr::Barrier { input } = operator
+        if let RelationExpr::Barrier { input, .. } = operator
             && let RelationExpr::BinaryJoin { kind: JoinKind::Semi, right, keys, residual, .. } = &**input
         {
             gate_count += usize::from(is_reference(right) && keys.is_empty() && residual.is_empty());

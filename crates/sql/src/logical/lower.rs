@@ -476,7 +476,7 @@ fn lower_operator(mut input: Lowered, operator: Operator, domain: Option<&Domain
         }
         Operator::TopK(top_k) => lower_top_k(input, *top_k, domain),
         Operator::Window(window) => lower_window(input, window, domain),
-        Operator::Barrier => Ok(input.wrap_plan(|input| RelationExpr::Barrier { input })),
+        Operator::Barrier => Ok(input.wrap_plan(|input| input.add_barrier())),
         Operator::Order(_) => Ok(input),
         Operator::Shared(_) => Err(SqlError::internal("a shared input is not below a union")),
         Operator::NumberCopies { columns, ordinal } => {

@@ -8,6 +8,7 @@
 pub(crate) mod gate;
 mod keys;
 mod lower;
+pub(crate) mod ties;
 
 use std::collections::BTreeSet;
 

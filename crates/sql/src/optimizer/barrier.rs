@@ -5,10 +5,12 @@
 
 use tidemark_expr::clock::uses_mz_now;
 use tidemark_expr::{Comparison, ContextValue, Function, JoinKind, RelationExpr, ScalarExpr};
+use tidemark_repr::ScalarType;
 
-use super::predicates::{Pushdown, has_conversion};
+use super::predicates::Pushdown;
 use super::properties::trace_column;
 use super::scalar::{Constraint, is_constant};
+use crate::binder::has_one_representation;
 use crate::logical::gate::has_scalar;
 
 /// The largest literal that any function may get below a barrier. It covers usual patterns and lists, and bounds the work of
@@ -39,15 +41,30 @@ impl Pushdown<'_> {
                 || self.has_definition(plan, Vec::from_iter(predicate.list_columns()), is_unsafe))
     }
 
+    /// Returns a copy of the implied `predicate` that may move into `plan`, if only a column that can fail keeps the
+    /// predicate itself above it. Stored views rely on the copy: the rows that it rejects raise no error in other columns.
+    pub(super) fn copy_as_guard(&self, plan: &RelationExpr, predicate: &ScalarExpr) -> Option<ScalarExpr> {
+        let is_unsafe = predicate.can_fail()
+            || can_split_group(predicate, plan)
+            || self.has_definition(plan, Vec::from_iter(predicate.list_columns()), can_split_group);
+        let is_copied = !is_unsafe && self.budget.charge_expressions([predicate]).is_some();
+        is_copied.then(|| ScalarExpr::TrueOnError(Box::new(predicate.clone())))
+    }
+
     /// Returns a plan for the rows of the barrier around `input` that pass `predicates`.
-    pub(super) fn push_into_barrier(&mut self, input: RelationExpr, mut predicates: Vec<ScalarExpr>) -> RelationExpr {
+    pub(super) fn push_into_barrier(
+        &mut self,
+        input: RelationExpr,
+        is_leakproof: bool,
+        mut predicates: Vec<ScalarExpr>,
+    ) -> RelationExpr {
         let is_single_scan = is_single_scan(&input);
         if !is_single_scan && !is_gate_input(&input) {
             // Outside a disjunction, a setting is lazy only in a subquery that may not be evaluated.
             let disjunctions = predicates.iter_mut().filter(|predicate| matches!(predicate, ScalarExpr::Or(_)));
             disjunctions.for_each(evaluate_settings_eagerly);
         }
-        let is_temporal = self.keeps_temporal_barriers && hides_rows_by_time(&input);
+        let is_temporal = is_leakproof && self.keeps_temporal_barriers && hides_rows_by_time(&input);
         let (pushed, remaining): (_, Vec<_>) = predicates.into_iter().partition(|predicate| match predicate {
             _ if self.pushes_only_keys => self.is_key_equality(&input, predicate),
             _ if self.keeps_barriers && uses_mz_now(predicate) => false,
@@ -55,9 +72,9 @@ impl Pushdown<'_> {
                 let subject = Constraint::from_predicate(predicate).map_or(predicate, |(subject, _)| subject);
                 is_cheap_predicate(predicate) && subject.is_leakproof() && !uses_mz_now(predicate)
             }
-            _ => is_single_scan || is_cheap_predicate(predicate),
+            _ => !is_leakproof || is_single_scan || is_cheap_predicate(predicate),
         });
-        let plan = self.push_through_barrier(input, pushed, Self::push_predicates);
+        let plan = self.push_through_barrier(input, is_leakproof, pushed, Self::push_predicates);
         if self.keeps_barriers || is_temporal { plan.add_barrier() } else { plan }.filter(remaining)
     }
 
@@ -85,10 +102,12 @@ impl Pushdown<'_> {
         }
     }
 
-    /// Passes the `predicates` that cannot fail to `push`, and applies the others to the rows of `plan`.
+    /// Passes the `predicates` that cannot fail to `push`, and applies the others to the rows of `plan`. With
+    /// `is_leakproof`, reaching the limit on a row's computed values counts as a failure.
     pub(super) fn push_through_barrier(
         &mut self,
         plan: RelationExpr,
+        is_leakproof: bool,
         predicates: Vec<ScalarExpr>,
         push: fn(&mut Self, RelationExpr, Vec<ScalarExpr>) -> RelationExpr,
     ) -> RelationExpr {
@@ -96,26 +115,26 @@ impl Pushdown<'_> {
         if is_single_scan(&plan) {
             return push(self, plan, predicates);
         }
+        let can_fail: fn(&ScalarExpr, &RelationExpr) -> bool = match is_leakproof {
+            true => |expression, _| !expression.is_leakproof(),
+            false => |expression, _| expression.can_fail(),
+        };
         let (mut pushed, mut remaining, mut constants) = (Vec::new(), Vec::new(), Vec::new());
         for predicate in predicates {
             let (row_part, constant) = match Constraint::from_predicate(&predicate) {
                 Some((subject, Constraint::Compare(_, value) | Constraint::InArray(value))) => (subject, Some(value)),
                 None => (&predicate, None),
             };
-            if self.can_fail_when_inlined(&plan, row_part) {
+            if can_fail(row_part, &plan)
+                || self.has_definition(&plan, Vec::from_iter(row_part.list_columns()), can_fail)
+            {
                 remaining.push(predicate);
             } else {
-                constants.extend(constant.filter(|_| !predicate.is_leakproof()));
+                constants.extend(constant.filter(|_| can_fail(&predicate, &plan)));
                 pushed.push(predicate);
             }
         }
         force_evaluation(push(self, plan, pushed), constants).filter(remaining)
-    }
-
-    /// Returns whether `expression` can fail, by a limit too, once its columns are replaced with their definitions in `plan`.
-    fn can_fail_when_inlined(&self, plan: &RelationExpr, expression: &ScalarExpr) -> bool {
-        let can_leak = |expression: &ScalarExpr, _: &RelationExpr| !expression.is_leakproof();
-        can_leak(expression, plan) || self.has_definition(plan, Vec::from_iter(expression.list_columns()), can_leak)
     }
 
     /// Returns whether an expression that pushdown would substitute for one of `columns` of `plan` satisfies `is_unsafe`,
@@ -187,16 +206,6 @@ fn is_gate_input(input: &RelationExpr) -> bool {
 /// Returns whether the `input` of a barrier reads `mz_now()`, and the barrier is not that of a gate.
 fn hides_rows_by_time(input: &RelationExpr) -> bool {
     has_scalar(input, uses_mz_now) && !is_gate_input(input)
-}
-
-/// Returns whether `plan` has a barrier over both a temporal filter and an expression that can reject a row.
-pub(super) fn has_partial_temporal_barrier(plan: &RelationExpr) -> bool {
-    let mut is_found = false;
-    plan.visit(&mut |operator| {
-        is_found |= matches!(operator, RelationExpr::Barrier { input }
-            if hides_rows_by_time(input) && has_scalar(input, ScalarExpr::can_reject_row));
-    });
-    is_found
 }
 
 /// Makes the undefined settings with which `predicate` compares columns fail the statement before it reads a row, as
@@ -273,12 +282,23 @@ fn has_bounded_cost(expression: &ScalarExpr) -> bool {
 fn can_split_group(expression: &ScalarExpr, input: &RelationExpr) -> bool {
     use RelationExpr::{Distinct, Reduce, TopK, Window};
     let mut has_groups = false;
-    if has_conversion(expression) {
+    if expression.contains(can_distinguish_equal_values) {
         input.visit(&mut |node| {
             has_groups |= matches!(node, Reduce { .. } | Distinct { .. } | TopK { .. } | Window { .. })
         });
     }
     has_groups
+}
+
+/// Returns whether the root of `expression` is a cast or a function that can tell values such as `1.0` and `1.00` apart.
+fn can_distinguish_equal_values(expression: &ScalarExpr) -> bool {
+    let argument_types = match expression {
+        ScalarExpr::Call { function: Function::Cast(cast), .. } => vec![cast.from],
+        ScalarExpr::Call { function: Function::Builtin(builtin), .. } => builtin.list_argument_types(),
+        _ => return false,
+    };
+    !argument_types.into_iter().map(ScalarType::without_modifier).all(has_one_representation)
+        && !is_constant(expression)
 }
 
 /// Returns whether `plan` only filters one collection, and then maps and projects its rows.
@@ -295,7 +315,7 @@ fn is_filtered_collection(plan: &RelationExpr) -> bool {
         RelationExpr::Filter { input, predicates } => {
             !predicates.iter().any(ScalarExpr::is_volatile) && is_filtered_collection(input)
         }
-        RelationExpr::Project { input, .. } | RelationExpr::Barrier { input } => is_filtered_collection(input),
+        RelationExpr::Project { input, .. } | RelationExpr::Barrier { input, .. } => is_filtered_collection(input),
         _ => false,
     }
 }

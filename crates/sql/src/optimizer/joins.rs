@@ -132,7 +132,8 @@ impl Pushdown<'_> {
                 (graph.list_implied_predicates(range, &self.budget).into_iter())
                     .map(shift)
                     .partition(|predicate| predicate.can_fail_for_row() || self.must_stay_above(input, predicate));
-            let pushed = predicates.into_iter().map(shift).chain(implied).collect();
+            let guards = remaining.iter().filter_map(|predicate| self.copy_as_guard(input, predicate));
+            let pushed = predicates.into_iter().map(shift).chain(implied).chain(guards).collect();
             *input = self.push_predicates(input.take(), pushed).filter(remaining);
             self.collect_facts(input, range, &mut graph);
         }
@@ -226,6 +227,7 @@ impl Pushdown<'_> {
                 target.extend(facts.iter().filter_map(|fact| fact.copy_predicate(&key.right, &self.budget)));
             }
         }
+        right_predicates.extend(final_predicates.iter().filter_map(|predicate| self.copy_as_guard(&right, predicate)));
         let right = self.push_predicates(*right, right_predicates).filter(final_predicates);
         RelationExpr::BinaryJoin { kind, left: Box::new(left), right: Box::new(right), keys, residual: conditions }
             .filter(remaining)

@@ -49,22 +49,11 @@ pub fn optimize(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
 
 /// Like [`optimize`], for a plan that is maintained. Its gates store only the rows that fail.
 ///
-/// It keeps the barriers that [`optimize_subscription`] does, unless an expression below one can reject a row. A predicate
-/// above the barrier can prevent that error in the stored stages of a view, whose later plans must have the same errors.
+/// A leakproof `Barrier` remains between a temporal filter and the expressions that can be slow. Otherwise they would be
+/// evaluated for rows that are not visible yet, and delay the progress of the view or the subscription.
 pub fn optimize_dataflow(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
-    let keeps_temporal_barriers = !barrier::has_partial_temporal_barrier(&plan);
-    optimize_maintained_plan(plan, keeps_temporal_barriers, catalog)
-}
-
-/// Like [`optimize_dataflow`], but always keeps a `Barrier` between a temporal filter and the expressions that can be slow.
-/// Otherwise they would be evaluated for rows that are not visible yet, and delay the progress of the subscription.
-pub fn optimize_subscription(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
-    optimize_maintained_plan(plan, true, catalog)
-}
-
-fn optimize_maintained_plan(plan: RelationExpr, keeps_temporal_barriers: bool, catalog: &Catalog) -> RelationExpr {
     run_passes(plan, catalog, true, |pushdown, plan| {
-        pushdown.keeps_temporal_barriers = keeps_temporal_barriers;
+        pushdown.keeps_temporal_barriers = true;
         pushdown.push_predicates(plan, Vec::new())
     })
 }

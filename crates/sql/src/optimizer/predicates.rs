@@ -68,7 +68,7 @@ impl<'a> Pushdown<'a> {
                 self.push_into_inner_join(plan, predicates)
             }
             RelationExpr::BinaryJoin { .. } => self.push_into_outer_join(plan, predicates),
-            RelationExpr::Barrier { input } => self.push_into_barrier(*input, predicates),
+            RelationExpr::Barrier { input, is_leakproof } => self.push_into_barrier(*input, is_leakproof, predicates),
             RelationExpr::Threshold { .. } => self.push_into_threshold(plan, predicates),
             other => self.push_into_operator(other, predicates),
         };
@@ -79,7 +79,7 @@ impl<'a> Pushdown<'a> {
     fn push_into_threshold(&mut self, plan: RelationExpr, predicates: Vec<ScalarExpr>) -> RelationExpr {
         // A conversion would keep only one of two rows that cancel.
         let (remaining, comparisons) = predicates.into_iter().partition(has_conversion);
-        self.push_through_barrier(plan, comparisons, Self::push_into_operator).filter(remaining)
+        self.push_through_barrier(plan, false, comparisons, Self::push_into_operator).filter(remaining)
     }
 
     fn push_into_operator(&mut self, mut plan: RelationExpr, mut predicates: Vec<ScalarExpr>) -> RelationExpr {

@@ -192,7 +192,7 @@ pub(super) fn trace_column(plan: &RelationExpr, column: usize) -> Option<ColumnO
         RelationExpr::Let { body: input, .. }
         | RelationExpr::Filter { input, .. }
         | RelationExpr::Distinct { input }
-        | RelationExpr::Barrier { input }
+        | RelationExpr::Barrier { input, .. }
         | RelationExpr::TopK { input, .. } => (input, column, false),
         RelationExpr::Map { input, .. } | RelationExpr::FlatMap { input, .. } | RelationExpr::Window { input, .. }
             if column < input.get_arity() =>

@@ -60,17 +60,30 @@ impl Parser<'_> {
 
     pub(super) fn parse_query_after_with(&mut self, with: With) -> SqlResult<Box<Query>> {
         let mut query = Box::new(Query { with, ..Query::new(self.parse_nested(Self::parse_union)?) });
+        // The clauses that follow parentheses can read the `WITH` queries inside them.
+        if let QueryBody::Nested(inner) = &mut query.body {
+            self.toggle_reference_counting(&mut inner.with);
+        }
         query.order_by = self.parse_order_by()?;
         self.parse_limits(&mut query)?;
+        if let QueryBody::Nested(inner) = &mut query.body {
+            self.toggle_reference_counting(&mut inner.with);
+        }
         if self.peek() == "for" {
             return Err(SqlError::unsupported("a locking clause (FOR UPDATE or FOR SHARE)")
                 .with_hint("Read-write transactions are serializable without locks."));
         }
-        for table in &mut query.with.tables {
-            table.reference_count = self.reference_counts[&table.alias.name] - table.reference_count;
-        }
+        self.toggle_reference_counting(&mut query.with);
         merge_nested_query(&mut query);
         Ok(query)
+    }
+
+    /// Stops or resumes counting the references to the queries of `with`. While they are counted, `reference_count`
+    /// instead holds the number of other uses of the name.
+    fn toggle_reference_counting(&self, with: &mut With) {
+        for table in &mut with.tables {
+            table.reference_count = self.reference_counts[&table.alias.name] - table.reference_count;
+        }
     }
 
     pub(super) fn parse_with(&mut self) -> SqlResult<With> {
@@ -93,7 +106,7 @@ impl Parser<'_> {
         }
         let query = *self.parse_subquery()?;
         self.refuse_keywords("WITH ...", &["search", "cycle"])?;
-        // `parse_query_after_with` replaces this count with its increase.
+        // `toggle_reference_counting` replaces this count with its increase.
         let reference_count = *self.reference_counts.entry(alias.name.clone()).or_default();
         Ok(CommonTable { alias, query, is_materialized, reference_count })
     }

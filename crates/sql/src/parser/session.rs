@@ -1,7 +1,7 @@
 //! Transaction control, settings, cursors and `SHOW`.
 
 use tidemark_catalog::ItemType;
-use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tidemark_repr::{Arena, ScalarType, SqlError, SqlResult, SqlState, TimeZone, parse_text, to_text};
 
 use super::{Parser, TokenKind};
 use crate::ast::{Show, StatementKind};
@@ -113,9 +113,7 @@ impl Parser<'_> {
         }
         let name = if self.accept_all(&["time", "zone"]) {
             if self.accept("interval") {
-                // As in PostgreSQL, the setting parses the interval.
-                let value = Some(format!("INTERVAL '{}'", self.parse_string()?));
-                self.accept_all(&["hour", "to", "minute"]);
+                let value = Some(self.parse_time_zone_interval()?);
                 return Ok(SessionCommand::Set { name: "timezone".to_owned(), value, is_local });
             }
             "timezone".to_owned()
@@ -137,6 +135,13 @@ impl Parser<'_> {
         let elements = if is_default { None } else { Some(self.parse_list(Self::parse_setting_value)?) };
         let value = elements.map(|elements| elements.into_iter().map(format_element).collect::<Vec<_>>().join(", "));
         Ok(SessionCommand::Set { name, value, is_local })
+    }
+
+    /// Parses what follows `SET TIME ZONE INTERVAL`, and returns the text from which the setting reads the offset.
+    fn parse_time_zone_interval(&mut self) -> SqlResult<String> {
+        let (text, arena) = (self.parse_string()?, Arena::new());
+        let offset = parse_text(&text, self.parse_interval_qualifier()?, TimeZone::UTC, &arena)?;
+        Ok(format!("INTERVAL '{}'", to_text(offset, ScalarType::Interval, TimeZone::UTC)))
     }
 
     fn parse_setting_name(&mut self) -> SqlResult<String> {

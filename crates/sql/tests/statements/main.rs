@@ -11,6 +11,7 @@ mod optimizer_growth;
 mod plans;
 mod privileges;
 mod search_paths;
+mod stored_guards;
 
 use tidemark_catalog::{Catalog, Item};
 use tidemark_repr::{SqlError, SqlResult};

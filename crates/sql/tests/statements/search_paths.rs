@@ -13,6 +13,11 @@ fn store_view(session: &mut Session, expressions: &str, has_environment: bool) -
     let setup = "CREATE SCHEMA east; CREATE SCHEMA west;
         CREATE MATERIALIZED VIEW v AS SELECT name AS a, name AS b FROM carriers";
     session.execute(setup).unwrap();
+    replace_definition(session, expressions, has_environment)
+}
+
+/// Like [`store_view`], if `v` and the schemas exist.
+fn replace_definition(session: &mut Session, expressions: &str, has_environment: bool) -> RelationExpr {
     session.context.search_path = ["west", "east", "public"].map(str::to_owned).into();
     let query_sql = format!("SELECT {expressions} FROM carriers");
     let Plan::Select(select) = session.bind_statement(&query_sql).plan else { panic!("{query_sql} is no query") };
@@ -64,4 +69,27 @@ fn an_upgrade_keeps_a_folded_date_that_the_query_also_has_as_a_literal() {
     let expected = store_view(&mut session, "'2025-03-01 02:00Z'::timestamptz::date::text, '2025-02-28'::text", false);
     session.catalog = upgrade_catalog(session.catalog);
     assert_eq!(session.get_item("v").as_materialized_view().unwrap().plan, expected);
+}
+
+#[test]
+fn the_statement_of_a_stored_view_can_be_repeated_with_its_search_path() {
+    for expressions in [
+        "name AS a, current_schema() || name AS b",
+        "name AS a, CASE WHEN current_schema() = 'west' THEN name END AS b",
+        "(SELECT max(note::int)::text FROM notes) AS a, name || current_schemas(false)::text AS b",
+    ] {
+        let mut session = Session::new();
+        session.execute("CREATE SCHEMA east; CREATE SCHEMA west").unwrap();
+        let statement = format!("MATERIALIZED VIEW public.v AS SELECT {expressions} FROM carriers");
+        let accepted = statement.replace("current_schema()", "name").replace("current_schemas(false)", "name");
+        session.execute(&format!("CREATE {accepted}")).unwrap();
+        replace_definition(&mut session, expressions, true);
+        let (expected, replace) = (session.get_item("v").clone(), format!("CREATE OR REPLACE {statement}"));
+        session.execute(&replace).unwrap();
+        session.execute(&format!("CREATE {}", statement.replace("VIEW", "VIEW IF NOT EXISTS"))).unwrap();
+        assert_eq!(*session.get_item("v"), expected);
+        session.assert_error(&format!("{replace} WHERE id > 0"), "0A000", "search_path");
+        session.context.search_path = ["east", "west", "public"].map(str::to_owned).into();
+        session.assert_error(&replace, "0A000", "search_path");
+    }
 }

@@ -74,7 +74,8 @@ async fn a_slow_expression_of_a_materialized_view_sees_no_hidden_row() {
     query_rows(&superuser, "CREATE SCHEMA lab; GRANT ALL ON SCHEMA lab TO customer").await;
     query_rows(&customer, "SET statement_timeout = '10s'").await;
     let computed_filter = "SELECT id, amount, memo FROM invoices WHERE account::text::int = 1";
-    for definition in DEFINITIONS.into_iter().chain([FILTER_DEFINITION, computed_filter]) {
+    let partial_bound = "SELECT id, amount, memo FROM invoices WHERE due / account < mz_now()";
+    for definition in DEFINITIONS.into_iter().chain([FILTER_DEFINITION, computed_filter, partial_bound]) {
         define_view(&superuser, definition).await;
         for (query, partition_count) in [
             (format!("SELECT id FROM own WHERE {SLOW_EXPRESSION} IS NULL"), 1),

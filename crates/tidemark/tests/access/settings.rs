@@ -136,6 +136,14 @@ async fn a_time_zone_may_be_an_interval() {
         "SET TIME ZONE INTERVAL '-00:00' HOUR TO MINUTE",
         show,
         "SET TIME ZONE INTERVAL '1 day' -- fails",
+        "SET TIME ZONE INTERVAL '300:00' -- fails",
+        "SET TIME ZONE INTERVAL '-203:30' HOUR TO MINUTE -- fails",
+        "SET TIME ZONE INTERVAL '45' HOUR TO MINUTE",
+        show,
+        "SET TIME ZONE INTERVAL '-2:10:30' HOUR TO MINUTE",
+        show,
+        "SET TIME ZONE INTERVAL '7' HOUR",
+        show,
     ];
     assert_same_results(&cluster.connect(0).await, &connect_to(&postgres.get_url()).await, &statements).await;
 }

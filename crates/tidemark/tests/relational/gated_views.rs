@@ -76,3 +76,35 @@ async fn a_written_row_without_a_partner_fails_a_view_before_the_commit_too() {
     query_rows(&client, write).await;
     assert_eq!(query_error(&client, "TABLE pair_count").await.0, "22012");
 }
+
+#[tokio::test]
+async fn keys_and_aggregates_of_an_unjoined_row_have_the_same_errors_before_and_after_a_commit() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    query_rows(&client, &format!("{SETUP}; DELETE FROM crates WHERE pieces = 0; INSERT INTO trips VALUES (2)")).await;
+    for (input, row_count, is_failing) in [
+        ("SELECT id, max(24 % pieces) FROM crates GROUP BY id", 1, true),
+        ("SELECT id, count(*) FROM crates GROUP BY id, 24 / pieces", 1, true),
+        ("SELECT id, count(*) FILTER (WHERE 24 / pieces > 1) FROM crates GROUP BY id", 1, true),
+        (
+            "WITH c AS (TABLE crates) SELECT id, min(24 / pieces) FROM (TABLE c UNION ALL TABLE c) u GROUP BY id",
+            1,
+            true,
+        ),
+        ("SELECT c.id, count(o.id) FROM crates c LEFT JOIN trips o ON o.id = 24 / pieces GROUP BY c.id", 1, true),
+        ("SELECT id, trip FROM crates WHERE 24 / pieces > 0", 17_000, true),
+        ("SELECT id, max(24 / pieces) FILTER (WHERE pieces > 0) FROM crates GROUP BY id", 1, false),
+        ("SELECT id, max(24 / pieces) FROM crates WHERE pieces > 0 GROUP BY id", 1, false),
+    ] {
+        let query = format!("SELECT * FROM trips LEFT JOIN ({input}) i USING (id)");
+        query_rows(&client, &format!("CREATE OR REPLACE MATERIALIZED VIEW totals AS {query}")).await;
+        let write = format!("INSERT INTO crates SELECT 9 + n, 1, n - 1 FROM generate_series(1, {row_count}) n");
+        for (prefix, cleanup) in [("BEGIN;", "ROLLBACK"), ("", "DELETE FROM crates WHERE id > 9")] {
+            query_rows(&client, &format!("{prefix} {write}")).await;
+            let error = client.simple_query("TABLE totals").await.err();
+            let state = error.as_ref().map(|error| error.code().unwrap().code());
+            assert_eq!(state, is_failing.then_some("22012"), "{prefix} {input}");
+            query_rows(&client, cleanup).await;
+        }
+    }
+}

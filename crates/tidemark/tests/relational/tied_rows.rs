@@ -2,6 +2,9 @@
 
 use crate::common::{TestCluster, query_rows};
 
+/// Two tied rows, of which the first has the lower gate and the second the lower lane.
+const DOCKS: &str = "CREATE TABLE docks (site int, gate int, lane int); INSERT INTO docks VALUES (1, 1, 8), (1, 2, 7)";
+
 #[tokio::test]
 async fn all_readers_of_a_subquery_see_the_same_tied_row() {
     let cluster = TestCluster::start_small();
@@ -45,6 +48,44 @@ async fn all_readers_of_a_subquery_see_the_same_tied_row() {
             }
             query_rows(&client, "DROP MATERIALIZED VIEW stored").await;
         }
+    }
+}
+
+#[tokio::test]
+async fn a_reference_outside_the_parentheses_sees_the_same_tied_row() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    query_rows(&client, DOCKS).await;
+    let inner = "WITH free AS (SELECT gate, lane FROM docks WHERE site = s.id ORDER BY site LIMIT 1)
+        SELECT gate, n FROM free, generate_series(7, 8) n";
+    let order = "ORDER BY n <> (SELECT lane FROM free)";
+    for query in [format!("({inner}) {order} LIMIT 1"), format!("((({inner})) {order}) LIMIT 1")] {
+        let sql = format!("SELECT l.* FROM (VALUES (1)) s (id), LATERAL ({query}) l");
+        assert_eq!(query_rows(&client, &sql).await, ["1|8"], "{query}");
+    }
+}
+
+#[tokio::test]
+async fn an_unread_clock_column_is_no_tie_breaker_of_a_dataflow() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    query_rows(&client, &format!("{DOCKS}; CREATE VIEW aged AS SELECT *, mz_now() - gate AS age FROM docks")).await;
+    for input in [
+        "mz_now(), gate, lane FROM docks WHERE site = s.id",
+        "age + 1, gate, lane FROM aged WHERE site = s.id",
+        "age, gate, lane FROM (WITH a AS (TABLE aged) TABLE a UNION ALL TABLE a) u WHERE site = s.id",
+        "max(age), min(gate) AS gate, min(lane) AS lane FROM aged WHERE site = s.id GROUP BY site, gate",
+        "lag(age) OVER (ORDER BY gate), gate, lane FROM aged WHERE site = s.id",
+        "mz_now() > gate, gate, lane FROM docks WHERE site = s.id AND lane < mz_now()",
+    ] {
+        let query = format!(
+            "SELECT l.* FROM (VALUES (1)) s (id), LATERAL (WITH free AS (SELECT {input} ORDER BY site LIMIT 1)
+                SELECT (SELECT gate FROM free), (SELECT lane FROM free)) l"
+        );
+        query_rows(&client, &format!("CREATE OR REPLACE MATERIALIZED VIEW stored AS {query}")).await;
+        assert_eq!(query_rows(&client, "TABLE stored").await, ["1|8"], "{input}");
+        let subscribe = format!("BEGIN; DECLARE c CURSOR FOR SUBSCRIBE ({query}); FETCH 1 c; ROLLBACK");
+        assert!(query_rows(&client, &subscribe).await[0].ends_with("|1|1|8"), "{input}");
     }
 }
 

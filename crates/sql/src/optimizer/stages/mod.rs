@@ -160,7 +160,7 @@ impl Planner<'_> {
             | Filter { input, .. }
             | Project { input, .. }
             | FlatMap { input, .. }
-            | Barrier { input } => {
+            | Barrier { input, .. } => {
                 let input = self.plan_fragment(input)?;
                 self.plan_row_operator(plan, input)?
             }
