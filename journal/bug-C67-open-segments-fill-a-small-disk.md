@@ -10,4 +10,4 @@
 
 **Cost.** A nearly full disk creates more files.
 
-**Test.** The simulator's seeds with that disk.
+**Tests.** `the_open_segments_of_many_logs_do_not_fill_a_small_disk` in `resource_limits`, and the simulator's seeds with that disk.

@@ -20,5 +20,15 @@ segments shrink with the free space.
 **Tests.** `a_small_archive_is_written_to_a_small_disk` in `resource_limits`. The simulator now has disks of 16 MiB
 with drains, restores, repartitioning and an exceeded budget.
 
-**Still open.** History that outgrows its quarter of a small disk still waits. In simulator seed 415 at c966a4c, a worker with an empty disk of 16 MiB could not copy
-its archives and stayed unready.
+## A quarter was too little
+
+In simulator seed 415 at c966a4c, a worker with an empty disk of 16 MiB could not copy its archives and stayed unready.
+
+**Cause.** One share applied to all files. Refusing an archive saves no space, because the checkpoints then keep its changes: those of that seed grew from 0.2 to 1.3 MB.
+The rule also refused the snapshots that let expired changes leave the disk, and counted the changes of a merge twice.
+
+**Fix.** `history/space.rs` keeps the quarter for spills. Retained changes may take three quarters, and their snapshots seven eighths. A merge that does not fit is skipped.
+
+**Cost.** With less than 256 MiB free, archives can leave the logs an eighth of their spare space. History that does not fit even then still waits for space.
+
+**Tests.** `an_archive_may_take_half_of_a_small_disk` in `resource_limits`, and simulator seed 9, which has the cluster and the faults of seed 415.

@@ -14,6 +14,8 @@ pub struct Regression {
     /// The probability of each session, and the factor of its pauses.
     pub load: (f64, u32),
     pub node_flags: &'static [(&'static str, &'static str)],
+    /// Whether the workers exceed their history budget, on small disks.
+    pub has_history_pressure: bool,
     /// Each fault has its duration in milliseconds.
     steps: &'static [&'static [(FaultKind, Target, u64)]],
 }
@@ -33,6 +35,7 @@ pub const REGRESSIONS: &[Regression] = &[
         stalls: [(0.3, 1), (1.0, 1), (0.002, 5)],
         load: (1.0, 10),
         node_flags: &[],
+        has_history_pressure: false,
         steps: &[
             // A node exited when it could not write its identity.
             &[(StartOnFullDisk, CoordinatorFollower, 3000)],
@@ -65,6 +68,7 @@ pub const REGRESSIONS: &[Regression] = &[
             ("frontend", "--session-threads=3"),
             ("coordinator", "--tick=4ms"),
         ],
+        has_history_pressure: false,
         steps: &[
             &[(Burst, Frontend, 8073)],
             &[
@@ -92,6 +96,7 @@ pub const REGRESSIONS: &[Regression] = &[
             ("frontend", "--cache-bytes=0"),
             ("coordinator", "--tick=4ms"),
         ],
+        has_history_pressure: false,
         steps: &[
             &[(Repartition, Frontend, 0)],
             &[(RefusedConnections, Ingest, 510)],
@@ -118,6 +123,7 @@ pub const REGRESSIONS: &[Regression] = &[
             ("frontend", "--session-threads=3"),
             ("coordinator", "--tick=25ms"),
         ],
+        has_history_pressure: false,
         steps: &[
             &[(ConnectionReset, CoordinatorLeader, 1715)],
             &[(CrashLoop, ReplicatedCompute, 240), (TornTail, Ingest, 8647)],
@@ -136,6 +142,7 @@ pub const REGRESSIONS: &[Regression] = &[
         stalls: [(1.0, 3), (0.0, 0), (0.001, 30)],
         load: (0.1, 5),
         node_flags: &[("coordinator", "--node-timeout=700ms"), ("coordinator", "--tick=4ms")],
+        has_history_pressure: false,
         steps: &[
             &[(Repartition, Frontend, 0)],
             &[(ConnectionReset, CoordinatorFollower, 2562), (Pause, Frontend, 862), (EmptyDisk, Ingest, 2694)],
@@ -152,6 +159,7 @@ pub const REGRESSIONS: &[Regression] = &[
             ("ingest", "--max-parked-peeks=16"),
             ("coordinator", "--tick=50ms"),
         ],
+        has_history_pressure: false,
         steps: &[
             &[(Repartition, Frontend, 0)],
             &[(CrashLoop, Ingest, 244), (CorruptLog, CoordinatorFollower, 802)],
@@ -175,6 +183,7 @@ pub const REGRESSIONS: &[Regression] = &[
             ("compute", "--max-parked-peeks=16"),
             ("coordinator", "--tick=10ms"),
         ],
+        has_history_pressure: false,
         steps: &[
             &[(EmptyFullDisk, Ingest, 2138), (PartialPartition, Ingest, 2921)],
             &[(EmptyFullDisk, Ingest, 1482)],
@@ -201,6 +210,7 @@ pub const REGRESSIONS: &[Regression] = &[
             ("frontend", "--session-threads=3"),
             ("coordinator", "--tick=10ms"),
         ],
+        has_history_pressure: false,
         steps: &[
             &[(Burst, Frontend, 8580)],
             &[
@@ -227,11 +237,30 @@ pub const REGRESSIONS: &[Regression] = &[
             ("ingest", "--max-uncut-bytes=256"),
             ("coordinator", "--tick=4ms"),
         ],
+        has_history_pressure: false,
         steps: &[
             &[(Restore, CoordinatorLeader, 1592)],
             &[(SlowNetwork, Ingest, 1572)],
             &[(KillOtherServingWorkers, Serving, 2819)],
             &[(KillOtherServingWorkers, Serving, 2531)],
+        ],
+    },
+    // A worker with an empty disk could not copy archives that took more than a quarter of its space.
+    Regression {
+        topology: Topology { ingest_count: 5, replicated_count: 2, unreplicated_count: 2, ..Topology::DEFAULT },
+        stalls: [(1.0, 3), (0.0, 0), (0.001, 30)],
+        load: (0.25, 50),
+        node_flags: &[
+            ("coordinator", "--pace-limit=5ms"),
+            ("ingest", "--max-parked-peeks=16"),
+            ("frontend", "--session-threads=3"),
+            ("coordinator", "--tick=4ms"),
+        ],
+        has_history_pressure: true,
+        steps: &[
+            &[(DuplicateOfPausedProcess, ReplicatedCompute, 979)],
+            &[(DuplicateOfPausedProcess, Ingest, 628)],
+            &[(RefusedConnections, CoordinatorLeader, 1409)],
         ],
     },
 ];

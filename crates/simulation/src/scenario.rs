@@ -58,14 +58,13 @@ fn build_stalls((probability, max_ms): (f64, u64)) -> Stalls {
     Stalls { probability, max_duration: Duration::from_millis(max_ms) }
 }
 
-fn waits_for_archives(fault: &Fault) -> bool {
+fn waits_for_ingest_readiness(fault: &Fault) -> bool {
     use FaultKind::*;
-    // An ingest worker is ready only with its archives.
     let waits_for_readiness = matches!(
         fault.kind,
         CorruptLog | CorruptCheckpoint | DuplicateProcess | DuplicateOfPausedProcess | ForeignDirectory
     );
-    matches!(fault.kind, Replacement | Restore) || (waits_for_readiness && fault.target == Target::Ingest)
+    waits_for_readiness && fault.target == Target::Ingest
 }
 
 impl Scenario {
@@ -103,11 +102,19 @@ impl Scenario {
         let defaults = Self::for_schedule(seed, regression.build_schedule());
         let [network_delay, sync_delay, task_delay] = regression.stalls.map(build_stalls);
         let (session_probability, pause_factor) = regression.load;
+        let has_pressure = regression.has_history_pressure;
+        let free_disk_bytes = if has_pressure { SMALL_DISK_BYTES } else { defaults.environment.free_disk_bytes };
         Self {
-            environment: Config { network_delay, sync_delay, task_delay, ..defaults.environment },
+            environment: Config { network_delay, sync_delay, task_delay, free_disk_bytes, ..defaults.environment },
+            exceeds_history_budget: has_pressure,
             topology: regression.topology,
             node_flags: regression.node_flags.iter().map(|&(role, flag)| (role, flag.into())).collect(),
-            workload: WorkloadOptions { session_probability, pause_factor, ..defaults.workload },
+            workload: WorkloadOptions {
+                session_probability,
+                pause_factor,
+                retains_stateless_views: has_pressure,
+                ..defaults.workload
+            },
             ..defaults
         }
     }
@@ -158,8 +165,13 @@ impl Scenario {
             ..defaults.workload
         };
         let has_repartitioning = rand::random_bool(0.3);
-        let needs_archives =
-            exceeds_history_budget || has_repartitioning || defaults.schedule.iter().flatten().any(waits_for_archives);
+        // An ingest worker is ready only with its archives. The other seeds check the rest of its readiness.
+        let checks_full_readiness =
+            !seed.is_multiple_of(2) && defaults.schedule.iter().flatten().any(waits_for_ingest_readiness);
+        let needs_archives = exceeds_history_budget
+            || has_repartitioning
+            || checks_full_readiness
+            || has_fault([FaultKind::Replacement, FaultKind::Restore]);
         if !needs_archives && environment.free_disk_bytes == SMALL_DISK_BYTES {
             environment.free_disk_bytes = TINY_DISK_BYTES;
         }
@@ -177,6 +189,7 @@ impl Scenario {
             topology: Some(self.topology),
             node_flags: required_flags.into_iter().chain(self.node_flags.clone()).collect(),
             exceeds_history_budget: self.exceeds_history_budget,
+            has_space_for_archives: self.environment.free_disk_bytes > TINY_DISK_BYTES,
             workload: self.workload,
             ..RunOptions::for_platform(platform, self.workload.seed)
         }

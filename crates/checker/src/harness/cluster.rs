@@ -95,6 +95,10 @@ impl Cluster {
         Ok(Frontends::new(&addresses, None, None)?.with_dialer(self.platform.clone()))
     }
 
+    pub fn has_space_for_archives(&self) -> bool {
+        self.options.has_space_for_archives
+    }
+
     pub fn get_data_directory(&self, node: usize) -> PathBuf {
         self.directory.join(self.topology.get_node_name(node))
     }

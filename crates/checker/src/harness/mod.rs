@@ -54,6 +54,8 @@ pub struct RunOptions {
     pub omits_bulk_writes: bool,
     /// Gives the workers a tiny history budget, so that they move history to disk and revoke snapshot holds.
     pub exceeds_history_budget: bool,
+    /// Without it, an ingest worker may stay unready because it cannot copy history.
+    pub has_space_for_archives: bool,
     /// Keeps the logs and data of a passing run too.
     pub should_keep_files: bool,
 }
@@ -75,6 +77,7 @@ impl RunOptions {
             settle_time,
             omits_bulk_writes: false,
             exceeds_history_budget: false,
+            has_space_for_archives: true,
             should_keep_files: false,
         }
     }

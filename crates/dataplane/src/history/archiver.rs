@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::completeness::{Completeness, Peers};
-use super::{ArchiveCopier, HistoryDirectory};
+use super::{ArchiveCopier, FilePurpose, HistoryDirectory};
 use crate::host::HostState;
 
 /// The inputs of a view keep their changes until they are copied. At half of the default history that costs nothing.
@@ -56,7 +56,7 @@ pub(super) async fn follow_archive(
         Archiver { host, archive, copier, slots, completeness, next_comparison_at: Instant::now(), outage: None };
     let mut interval = COPY_INTERVAL;
     loop {
-        let was_full = archiver.host.history.lacks_space(0);
+        let was_full = archiver.host.history.lacks_space(0, FilePurpose::RetainedChanges);
         let is_comparison = archiver.copier.get_upper() == 0
             || Instant::now() >= archiver.next_comparison_at
             || !archiver.completeness.is_complete(&archiver.host, archive);
@@ -83,7 +83,7 @@ pub(super) async fn wait_for_next_copy(directory: &HistoryDirectory, delay: Dura
     loop {
         let poll_time = if was_full { deadline.min(Instant::now() + BACKGROUND_INTERVAL) } else { deadline };
         tokio::time::sleep_until(poll_time).await;
-        if poll_time == deadline || !directory.lacks_space(0) {
+        if poll_time == deadline || !directory.lacks_space(0, FilePurpose::RetainedChanges) {
             return;
         }
     }

@@ -17,7 +17,7 @@ use tidemark_store::Changes;
 use super::completeness::is_majority;
 use super::directory::{PartReader, count_batch_bytes};
 use super::survey::find_earlier_span;
-use super::{HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile};
+use super::{FilePurpose, HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile};
 
 /// What the nodes that are up have from some time onwards.
 #[derive(Default)]
@@ -186,7 +186,7 @@ impl ArchiveCopier {
         let changes = fetch_file_changes(&self.client, source, since, upper).await?;
         let last_timestamp = changes.upper - 1;
         if last_timestamp > since {
-            self.directory.write_changes(self.archive, since, changes).await?;
+            self.directory.write_changes(self.archive, since, changes, FilePurpose::RetainedChanges).await?;
         }
         *position = Some((source, last_timestamp));
         Ok(last_timestamp)
@@ -214,7 +214,7 @@ impl ArchiveCopier {
     async fn copy_snapshot(&self, source: HistorySource, timestamp: Timestamp) -> anyhow::Result<()> {
         let (mut scan, mut writer) = (self.client.create_snapshot_scan(source, timestamp), None);
         while let Some(batch) = scan.fetch_batch().await? {
-            writer = Some(self.directory.write_copied_batches(writer, vec![batch]).await?);
+            writer = Some(self.directory.write_batches(writer, vec![batch], FilePurpose::RetainedSnapshot).await?);
         }
         let writer = writer.context("a scan has no reply")?;
         Ok(self.directory.finish_file(writer, self.archive, Extent::new_snapshot(timestamp)).await?)

@@ -16,6 +16,7 @@ use tidemark_store::{Changes, Scan};
 
 use super::file::{FileReader, FileWriter};
 use super::file_set::{FilePart, FileSet};
+use super::space::{FilePurpose, compute_max_segment_reserve_bytes};
 use super::{HistoryFile, run_file_job};
 
 /// The last damaged file is kept under this name.
@@ -24,12 +25,6 @@ const CORRUPT_FILE_NAME: &str = "history.corrupt";
 const VERIFICATION_INTERVAL: Duration = Duration::from_hours(24);
 /// The pause after each block of a verification, which limits it to 25 MB/s for blocks of changes.
 const VERIFICATION_PAUSE: Duration = Duration::from_millis(10);
-/// With less free space, logs count the disk as full.
-const MIN_SEGMENT_RESERVE_BYTES: u64 = 8 << 20;
-/// Several segments of full size.
-const MAX_SEGMENT_RESERVE_BYTES: u64 = 256 << 20;
-/// Segments shrink with the free space, so between these bounds history may take a quarter of it.
-const SEGMENT_RESERVE_FACTOR: u64 = 3;
 
 #[derive(Default)]
 struct DirectoryState {
@@ -43,6 +38,12 @@ impl DirectoryState {
     fn update_files(&mut self, partition: PartitionId, update: impl FnOnce(&mut FileSet) -> Vec<Arc<HistoryFile>>) {
         let removed = update(Arc::make_mut(self.partitions.entry(partition).or_default()));
         self.obsolete_files.extend(removed);
+    }
+
+    /// Removes and returns the obsolete files that no reader has. Their weak references can no longer be upgraded.
+    fn take_unused_files(&mut self) -> Vec<HistoryFile> {
+        let files = std::mem::take(&mut self.obsolete_files).into_iter();
+        files.filter_map(|file| Arc::try_unwrap(file).map_err(|file| self.obsolete_files.push(file)).ok()).collect()
     }
 }
 
@@ -84,38 +85,22 @@ impl HistoryDirectory {
         self.state.lock().partitions.get(&partition).cloned().unwrap_or_default()
     }
 
-    /// Appends `batches` to the file of `writer`, or to a new one.
+    /// Appends `batches` to the file of `writer`, or to a new one. A [`FilePurpose::RetainedSnapshot`] with retractions
+    /// stands for several files of its source, so it may take the whole quota, as those did.
     pub(super) async fn write_batches(
         self: &Arc<Self>,
         writer: Option<FileWriter>,
         batches: Vec<UpdateBatch>,
+        purpose: FilePurpose,
     ) -> io::Result<FileWriter> {
-        self.append_batches(writer, batches, false).await
-    }
-
-    /// Like [`Self::write_batches`], for a snapshot of another node or a file of a backup. With retractions it stands
-    /// for several files of its source, so it may take the whole quota, as those did.
-    pub(super) async fn write_copied_batches(
-        self: &Arc<Self>,
-        writer: Option<FileWriter>,
-        batches: Vec<UpdateBatch>,
-    ) -> io::Result<FileWriter> {
-        self.append_batches(writer, batches, true).await
-    }
-
-    async fn append_batches(
-        self: &Arc<Self>,
-        writer: Option<FileWriter>,
-        batches: Vec<UpdateBatch>,
-        is_copy: bool,
-    ) -> io::Result<FileWriter> {
+        let is_copy = purpose == FilePurpose::RetainedSnapshot;
         let directory = self.clone();
         run_file_job(move || {
             let added_bytes = count_batch_bytes(&batches);
             let is_unconsolidated = writer.as_ref().is_some_and(|writer| writer.is_unconsolidated)
                 || (is_copy && batches.iter().any(|batch| batch.rows.iter().any(|(_, diff)| diff < 0)));
             let file_bytes = writer.as_ref().map_or(0, FileWriter::get_length) + added_bytes;
-            directory.check_space(file_bytes, added_bytes, is_unconsolidated)?;
+            directory.check_space(file_bytes, added_bytes, is_unconsolidated, purpose)?;
             let mut writer = writer.map_or_else(|| FileWriter::create(&directory.path, directory.is_durable), Ok)?;
             writer.is_unconsolidated = is_unconsolidated;
             writer.write_batches(batches).map(|()| writer)
@@ -124,28 +109,33 @@ impl HistoryDirectory {
     }
 
     /// Returns whether writing a file of `byte_count` would leave less than the free bytes that logs need.
-    pub(super) fn lacks_space(&self, byte_count: u64) -> bool {
-        self.find_exceeded_reserve(byte_count, byte_count).is_some()
+    pub(super) fn lacks_space(&self, byte_count: u64, purpose: FilePurpose) -> bool {
+        self.find_exceeded_reserve(byte_count, byte_count, purpose).is_some()
     }
 
     /// Returns the free bytes that logs need, if a file that grows by `added_bytes` to `file_bytes` would leave fewer.
-    fn find_exceeded_reserve(&self, file_bytes: u64, added_bytes: u64) -> Option<u64> {
+    fn find_exceeded_reserve(&self, file_bytes: u64, added_bytes: u64, purpose: FilePurpose) -> Option<u64> {
         let remaining_bytes = fs::measure_free_bytes(&self.path)?.saturating_sub(added_bytes);
         let add_checkpoints = |byte_count: u64| byte_count.saturating_add(self.reserve_bytes.load(Ordering::Relaxed));
-        let max_segment_bytes = self.quota_bytes.clamp(2 * MIN_SEGMENT_RESERVE_BYTES, MAX_SEGMENT_RESERVE_BYTES);
-        if remaining_bytes >= add_checkpoints(max_segment_bytes) {
+        if remaining_bytes >= add_checkpoints(compute_max_segment_reserve_bytes(self.quota_bytes)) {
             return None;
         }
         let stored_bytes: u64 = self.state.lock().partitions.values().map(|files| files.count_bytes()).sum();
-        let segment_bytes = MIN_SEGMENT_RESERVE_BYTES + SEGMENT_RESERVE_FACTOR * (stored_bytes + file_bytes);
-        Some(add_checkpoints(segment_bytes.min(max_segment_bytes))).filter(|reserve| remaining_bytes < *reserve)
+        let segment_bytes = purpose.compute_segment_reserve_bytes(stored_bytes + file_bytes, self.quota_bytes);
+        Some(add_checkpoints(segment_bytes)).filter(|reserve| remaining_bytes < *reserve)
     }
 
-    fn check_space(&self, file_bytes: u64, added_bytes: u64, is_unconsolidated: bool) -> io::Result<()> {
+    fn check_space(
+        &self,
+        file_bytes: u64,
+        added_bytes: u64,
+        is_unconsolidated: bool,
+        purpose: FilePurpose,
+    ) -> io::Result<()> {
         // A larger snapshot would be written again whenever a few changes had followed it.
         let cause = if file_bytes > self.quota_bytes / if is_unconsolidated { 1 } else { 2 } {
             format!("one file exceeds half of --history-quota-bytes={}", self.quota_bytes)
-        } else if let Some(reserve_bytes) = self.find_exceeded_reserve(file_bytes, added_bytes) {
+        } else if let Some(reserve_bytes) = self.find_exceeded_reserve(file_bytes, added_bytes, purpose) {
             format!("the disk of {} has less than the {reserve_bytes} free bytes that logs need", self.path.display())
         } else {
             return Ok(());
@@ -176,8 +166,14 @@ impl HistoryDirectory {
         partition: PartitionId,
         after: Timestamp,
         changes: Changes,
+        purpose: FilePurpose,
     ) -> io::Result<()> {
-        let merged = self.get_files(partition).choose_merged_files(after + 1, count_batch_bytes(&changes.batches));
+        let byte_count = count_batch_bytes(&changes.batches);
+        let mut merged = self.get_files(partition).choose_merged_files(after + 1, byte_count);
+        // Merged changes are on the disk twice until their former files are deleted.
+        if self.lacks_space(byte_count + merged.iter().map(|file| file.byte_count).sum::<u64>(), purpose) {
+            merged.clear();
+        }
         let extent = Extent { lower: merged.first().map_or(after + 1, |file| file.extent.lower), upper: changes.upper };
         let parts = merged.iter().map(|file| (file.clone(), file.extent.lower..file.extent.upper));
         let (mut reader, mut batches) = (self.create_reader(parts.collect()), Vec::new());
@@ -185,7 +181,7 @@ impl HistoryDirectory {
             batches.extend(earlier.batches);
         }
         batches.extend(changes.batches);
-        let writer = self.write_batches(None, batches).await?;
+        let writer = self.write_batches(None, batches, purpose).await?;
         self.finish_file(writer, partition, extent).await
     }
 
@@ -197,9 +193,10 @@ impl HistoryDirectory {
         mut scan: Scan,
     ) -> io::Result<()> {
         let errors = UpdateBatch { timestamp, errors: scan.get_errors().to_vec(), ..UpdateBatch::default() };
-        let mut writer = self.write_batches(None, vec![errors]).await?;
+        let mut writer = self.write_batches(None, vec![errors], FilePurpose::Spill).await?;
         for rows in &mut scan {
-            writer = self.write_batches(Some(writer), vec![UpdateBatch::new(timestamp, rows)]).await?;
+            writer =
+                self.write_batches(Some(writer), vec![UpdateBatch::new(timestamp, rows)], FilePurpose::Spill).await?;
         }
         self.finish_file(writer, partition, Extent::new_snapshot(timestamp)).await
     }
@@ -272,8 +269,7 @@ impl HistoryDirectory {
 
     /// Deletes the removed files that no reader has.
     pub async fn delete_obsolete_files(&self) {
-        let files: Vec<_> =
-            self.state.lock().obsolete_files.extract_if(.., |file| Arc::strong_count(file) == 1).collect();
+        let files = self.state.lock().take_unused_files();
         if files.is_empty() {
             return;
         }

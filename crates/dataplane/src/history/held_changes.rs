@@ -12,6 +12,7 @@ use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 use tidemark_timeline::HoldKind;
 use tokio::sync::Semaphore;
 
+use super::FilePurpose;
 use super::archiver::{COPY_INTERVAL, record_copy_error, wait_for_next_copy};
 use super::completeness::{Completeness, Peers};
 use super::copier::fetch_file_changes;
@@ -69,7 +70,7 @@ pub(super) async fn copy_held_changes(
     let mut interval = COPY_INTERVAL;
     loop {
         let (slot, peers) = (slots.acquire().await, Peers::list(&host, replica.id));
-        let was_full = host.history.lacks_space(0);
+        let was_full = host.history.lacks_space(0, FilePurpose::RetainedChanges);
         let mut result = copy_changes_after(&host, &replica, &peers, get_held_since(&host, &replica)).await;
         if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Refusal::Compacted { .. }))) {
             let since = get_held_since(&host, &replica).saturating_add(EXPIRY_MARGIN_MS);
@@ -125,7 +126,9 @@ async fn copy_changes_after(
             Some((since, source)) => {
                 let changes = fetch_file_changes(client, source, since, own_since + 1).await?;
                 let last_timestamp = changes.upper - 1;
-                host.history.write_changes(replica.id, since, changes).await?;
+                let is_retained = lacks_unarchived_changes(host, replica);
+                let purpose = if is_retained { FilePurpose::RetainedChanges } else { FilePurpose::Spill };
+                host.history.write_changes(replica.id, since, changes, purpose).await?;
                 last_timestamp
             }
             None => own_since,

@@ -22,6 +22,7 @@ mod file_set;
 mod held_changes;
 mod reader;
 mod server;
+mod space;
 mod supervisor;
 mod survey;
 #[cfg(test)]
@@ -36,6 +37,7 @@ pub(crate) use directory::count_batch_bytes;
 pub use file::HistoryFile;
 pub(crate) use reader::ReadLimits;
 pub(crate) use server::HistoryServer;
+pub(crate) use space::FilePurpose;
 pub(crate) use supervisor::maintain_archives;
 
 /// The size at which a file of changes ends. It is also the unit in which history expires, and the least between two

@@ -14,6 +14,7 @@ use tidemark_runtime::timing::OPERATION_TIMEOUT;
 use tidemark_store::{Scan, Selection};
 use tokio::time::Instant;
 
+use super::FilePurpose;
 use super::directory::PartReader;
 use super::file::FileWriter;
 use super::file_set::FileSet;
@@ -246,7 +247,8 @@ impl HistoryServer {
         let describe_error = |error| {
             Refusal::Failed(SqlError::new(SqlState::DISK_FULL, format!("cannot write a history file: {error}")))
         };
-        let writer = host.history.write_copied_batches(writer, batches).await.map_err(describe_error)?;
+        let writer =
+            host.history.write_batches(writer, batches, FilePurpose::RetainedSnapshot).await.map_err(describe_error)?;
         match extent {
             Some(extent) => {
                 host.history.finish_file(writer, archive, extent).await.map(|()| None).map_err(describe_error)

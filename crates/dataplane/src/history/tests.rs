@@ -49,10 +49,10 @@ async fn a_large_snapshot_is_served_without_the_memory_of_reads() {
     let directory = tempfile::tempdir().unwrap();
     let host = PartitionHost::start(cluster, HostConfig::default(), directory.path()).unwrap();
     let files = &host.state.history;
-    let writer = files.write_batches(None, vec![build_batch(10, 0..34, 1)]).await.unwrap();
+    let writer = files.write_batches(None, vec![build_batch(10, 0..34, 1)], FilePurpose::Spill).await.unwrap();
     files.finish_file(writer, PARTITION, Extent::new_snapshot(10)).await.unwrap();
     let batches = vec![build_batch(12, 0..2, -1), build_batch(14, 34..36, 1), build_batch(16, 2..3, -1)];
-    files.write_changes(PARTITION, 10, Changes { batches, upper: 20 }).await.unwrap();
+    files.write_changes(PARTITION, 10, Changes { batches, upper: 20 }, FilePurpose::Spill).await.unwrap();
     host.state.read_limits.account.set_adopted_bytes(3 << 30);
     let refusal = host.state.open_local_scan(PARTITION, None, 15, &Selection::All).await.err();
     assert!(
@@ -62,7 +62,7 @@ async fn a_large_snapshot_is_served_without_the_memory_of_reads() {
 
     // Before a replica's since and without a snapshot file, the spilled changes are undone.
     let batches = vec![build_batch(32, 0..36, -1), build_batch(34, 50..51, 1)];
-    files.write_changes(PARTITION, 30, Changes { batches, upper: 41 }).await.unwrap();
+    files.write_changes(PARTITION, 30, Changes { batches, upper: 41 }, FilePurpose::Spill).await.unwrap();
     let hosted = host.create_partition(PARTITION, vec![0], 40);
     hosted.append(build_batch(40, 50..52, 1));
     hosted.advance_upper(41);
@@ -87,4 +87,20 @@ async fn the_wait_after_a_failed_copy_ends_early_only_when_a_full_disk_gets_spac
         };
         assert_eq!(tokio::join!(wait, free_space).0, expected_seconds);
     }
+}
+
+#[tokio::test]
+async fn a_verification_cannot_open_a_file_whose_deletion_has_started() {
+    let path = tempfile::tempdir().unwrap();
+    let directory = HistoryDirectory::open(path.path().into(), false, u64::MAX).unwrap();
+    for timestamp in 1..=200 {
+        let writer = directory.write_batches(None, Vec::new(), FilePurpose::Spill).await.unwrap();
+        directory.finish_file(writer, PARTITION, Extent::new_snapshot(timestamp)).await.unwrap();
+    }
+    let listed_files = directory.get_files(PARTITION).list_weak_files();
+    let open_file = listed_files[0].upgrade().unwrap();
+    directory.expire_files(|_| (u64::MAX, false));
+    let count_readable_files = async { listed_files.iter().filter_map(std::sync::Weak::upgrade).count() };
+    assert_eq!(tokio::join!(biased; directory.delete_obsolete_files(), count_readable_files).1, 1);
+    assert_eq!(tidemark_runtime::fs::list_directory(path.path()).unwrap(), std::slice::from_ref(&open_file.path));
 }

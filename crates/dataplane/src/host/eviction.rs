@@ -10,7 +10,7 @@ use tidemark_timeline::{Compaction, HoldKind};
 
 use super::budget::{HistoryUsage, choose_snapshots};
 use super::{HostState, Replica};
-use crate::history::{HISTORY_FILE_BYTES, count_batch_bytes};
+use crate::history::{FilePurpose, HISTORY_FILE_BYTES, count_batch_bytes};
 
 /// The replicas of a worker, with the largest changelog first, and their holds.
 #[derive(Clone)]
@@ -73,7 +73,7 @@ impl Eviction {
             {
                 required_bytes = required_bytes.saturating_sub(count_batch_bytes(&changes.batches) as usize);
                 let last_timestamp = changes.upper - 1;
-                host.history.write_changes(replica.id, since, changes).await?;
+                host.history.write_changes(replica.id, since, changes, FilePurpose::Spill).await?;
                 replica.evict_changes(last_timestamp);
                 metrics::counter!("tidemark_history_spills_total").increment(1);
             }

@@ -38,7 +38,7 @@ use tidemark_client::ClusterView;
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_protocol::stream::StreamResponse;
 
-use crate::history::{HistoryDirectory, HistoryServer, ReadLimits, maintain_archives};
+use crate::history::{FilePurpose, HistoryDirectory, HistoryServer, ReadLimits, maintain_archives};
 use crate::{peek, stream};
 
 /// A request for an unknown partition waits this long for it, because a client can learn of a
@@ -263,7 +263,7 @@ impl PartitionHost {
     /// Writes `changes` of the partition `id`, which follow `after`, to a file. They are readable once files or the
     /// changelog have all later ones.
     pub async fn spill_changes(&self, id: PartitionId, after: Timestamp, changes: Changes) -> std::io::Result<()> {
-        self.state.history.write_changes(id, after, changes).await
+        self.state.history.write_changes(id, after, changes, FilePurpose::Spill).await
     }
 
     /// Ends the write delay of the streams. Call it before reporting an upper, so that their consumers have

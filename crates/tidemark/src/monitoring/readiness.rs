@@ -40,7 +40,7 @@ impl Monitor {
                 let result = tokio::time::timeout(STATUS_TIMEOUT, frontend.wait_for_read_snapshot()).await;
                 require(result.is_ok(), "cannot get a read timestamp and its catalog from the coordinators")
             }
-            Role::Ingest => self.check_log_replicas(metadata.count_replicas(node.id)).await.and(check_worker(control)),
+            Role::Ingest => self.check_ingest_worker(control, metadata.count_replicas(node.id)).await,
             Role::Compute | Role::Serving => check_worker(control),
         }
     }
@@ -58,18 +58,22 @@ impl Monitor {
     }
 
     /// Another replica of a log may be stopped only once this one takes part in its quorum and has its history.
-    async fn check_log_replicas(&self, expected_count: usize) -> Result<(), String> {
+    async fn check_ingest_worker(&self, control: &ControlClient, expected_count: usize) -> Result<(), String> {
         let client =
             RpcClient::<_, Vec<LogReplicaStatus>>::new(&self.network, self.network.get_address(), Service::Admin);
         let result = tokio::time::timeout(STATUS_TIMEOUT, client.call(LogAdminRequest::ListReplicas)).await;
         let replicas = result.ok().and_then(Result::ok).filter(|replicas| replicas.len() >= expected_count);
-        for replica in replicas.ok_or("opening its logs")? {
+        let replicas = replicas.ok_or("opening its logs")?;
+        for replica in &replicas {
             let log = replica.log;
             require(replica.storage_error.is_none(), &format!("log {log} has a storage error; see `tidemark logs`"))?;
             require(replica.awaited_peers.is_empty(), &format!("log {log} waits for its other replicas"))?;
             require(replica.is_voter && replica.applied_timestamp > 0, &format!("log {log} is catching up"))?;
+        }
+        check_worker(control)?;
+        for LogReplicaStatus { log, has_complete_history, .. } in replicas {
             let reason = format!("log {log} is copying history from its other replicas, or waits for a transaction");
-            require(replica.has_complete_history, &reason)?;
+            require(has_complete_history, &reason)?;
         }
         Ok(())
     }

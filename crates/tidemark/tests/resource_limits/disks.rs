@@ -147,6 +147,40 @@ async fn a_small_archive_is_written_to_a_small_disk() {
 
 #[tokio::test]
 #[ignore = "needs user namespaces"]
+async fn an_archive_may_take_half_of_a_small_disk() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let flags = ["--ingest-workers=1", "--set=ingest.history-quota-bytes=1000000000"];
+    let (_cluster, client, mount_point) = start_with_mount("ingest-0", 40, &flags).await;
+    let query = "SELECT repeat(body, 1000000) FROM pages";
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW wide WITH (RETAIN HISTORY FOR '1h') AS {query}")).await;
+    for version in 0..10 {
+        replace_row(&client, &format!("'{version}'")).await;
+    }
+    crate::common::wait_until_rows(&client, "SELECT file_bytes >= 19000000 FROM tidemark.archives", &["t"]).await;
+    replace_row(&client, "''").await;
+    unmount_disk(&mount_point);
+}
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
+async fn the_open_segments_of_many_logs_do_not_fill_a_small_disk() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let (_cluster, client, mount_point) = start_with_small_disk(11, &["--ingest-workers=1"]).await;
+    query_rows(&client, "CREATE TABLE counters (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 16").await;
+    for count in (1..=20).map(|round| 100 * round) {
+        let sql = format!("INSERT INTO counters SELECT generate_series(1, {count}) ON CONFLICT DO NOTHING");
+        wait_until(async || client.batch_execute(&sql).await.map_err(|error| format!("{error:?}"))).await;
+    }
+    assert_eq!(query_rows(&client, "SELECT count(*) FROM counters").await, ["2000"]);
+    unmount_disk(&mount_point);
+}
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
 async fn a_joining_replica_on_a_full_disk_is_replaced() {
     if !enter_mount_namespace() {
         return;

@@ -400,6 +400,10 @@ impl Injector<'_> {
         let (address, started_at) =
             (self.cluster.network.get_address(self.node, HTTP_PORT + port_offset), Instant::now());
         while let Err(error) = fetch_page(&*self.cluster.platform, address, "/readyz").await {
+            // A worker gives this reason only if it has no other.
+            if !self.cluster.has_space_for_archives() && error.to_string().contains("is copying history") {
+                break;
+            }
             ensure!(
                 started_at.elapsed() < RECOVERY_TIMEOUT,
                 "{} is not ready: {error:#}",

@@ -1,0 +1,36 @@
+//! How history files and log segments divide a disk that is nearly full. It does no I/O.
+
+/// With less free space, logs count the disk as full.
+const MIN_SEGMENT_RESERVE_BYTES: u64 = 8 << 20;
+/// Several segments of full size.
+const MAX_SEGMENT_RESERVE_BYTES: u64 = 256 << 20;
+
+/// What a file is written for. Segments shrink with the free space, so between the two reserves history gets a share of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FilePurpose {
+    /// It may take a quarter, because its holds can be revoked.
+    Spill,
+    /// Changes that retained history depends on may take three quarters. Refusing them saves no space: the checkpoints of
+    /// logs then keep them, and a log needs room for two of those.
+    RetainedChanges,
+    /// A snapshot of an archive, or a file of a backup, may take seven eighths. Expired changes leave the disk only after
+    /// a new snapshot, so they must not take its space.
+    RetainedSnapshot,
+}
+
+impl FilePurpose {
+    /// Returns the free bytes that must remain for segments, if all files with the new one have `history_bytes`.
+    pub(super) fn compute_segment_reserve_bytes(self, history_bytes: u64, quota_bytes: u64) -> u64 {
+        let share_bytes = match self {
+            Self::Spill => history_bytes.saturating_mul(3),
+            Self::RetainedChanges => history_bytes / 3,
+            Self::RetainedSnapshot => history_bytes / 7,
+        };
+        share_bytes.saturating_add(MIN_SEGMENT_RESERVE_BYTES).min(compute_max_segment_reserve_bytes(quota_bytes))
+    }
+}
+
+/// Returns the free bytes that suffice for segments beside any history.
+pub(super) fn compute_max_segment_reserve_bytes(quota_bytes: u64) -> u64 {
+    quota_bytes.clamp(2 * MIN_SEGMENT_RESERVE_BYTES, MAX_SEGMENT_RESERVE_BYTES)
+}
