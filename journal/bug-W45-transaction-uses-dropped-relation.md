@@ -14,3 +14,7 @@ reading transaction is serialized, and a writing one got 42P01 at its commit alr
 transaction a round trip to the oracle, only to replace a right answer with an error. `docs/sql.md` promised that error, and is corrected.
 
 **Test.** `a_blind_write_depends_on_the_definition_that_it_used` (access).
+
+**A second case** was found by a tester of this fix. If the transaction's only change was DDL that adds objects, it counted as one that only reads, and
+its commit checked nothing. A write statement now makes such a commit validate, whether or not it wrote a row. `COPY FROM` records its table too.
+That transaction can now get 40001 if rows that it read have changed. The test is `a_statement_without_rows_depends_on_the_definition_that_it_used` (access).

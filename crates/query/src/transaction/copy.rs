@@ -28,6 +28,7 @@ impl Transaction {
     ) -> SqlResult<u64> {
         self.check_writable("COPY FROM")?;
         self.resolve_clock_reads(context, source).await?;
+        self.reads.lock().target_tables.insert(plan.table.id);
         if !plan.is_changes {
             let mut completer = RowCompleter::new(get_table(&plan.table)?, &plan.columns, context);
             let completed = completer.complete_rows(rows)?;

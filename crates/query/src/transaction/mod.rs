@@ -189,8 +189,8 @@ impl Transaction {
 
     /// Records the definitions that `query` reads, and returns its program for this transaction.
     fn start_query<'a>(&self, query: &'a PreparedQuery, catalog: &Catalog) -> SqlResult<&'a Arc<Program>> {
-        if !query.inlined_relations.is_empty() {
-            self.reads.lock().inlined_relations.extend(&query.inlined_relations);
+        if self.is_recording() {
+            self.reads.lock().queried_relations.extend(query.inlined_relations.iter().chain(query.get_collections()));
         }
         let has_own_writes = self.has_writes() && query.get_collections().iter().any(|id| self.writes.has_table(*id));
         query.get_program(has_own_writes, catalog)
@@ -256,7 +256,10 @@ impl Transaction {
     /// Returns what the logs must validate and write, or `None` if that is nothing. `catalog` is that of the snapshot,
     /// and `final_catalog` also has the transaction's DDL.
     pub fn into_commit_request(self, catalog: &Catalog, final_catalog: &Catalog) -> Option<CommitRequest> {
-        if !self.needs_validation() {
+        // A statement that has written no row could write one, or fail, at the time at which the DDL commits.
+        let has_write_and_ddl =
+            final_catalog.get_version() != catalog.get_version() && !self.reads.lock().target_tables.is_empty();
+        if !self.needs_validation() && !has_write_and_ddl {
             return None;
         }
         let deadline = self.get_deadline();

@@ -166,7 +166,7 @@ impl Transaction {
             self.reads.lock().returned_tables.insert(item.id);
         }
         // The statement may write no row, and `ROLLBACK TO` may discard its writes.
-        self.reads.lock().inlined_relations.insert(item.id);
+        self.reads.lock().target_tables.insert(item.id);
         match &mutation.kind {
             MutationKind::Insert(on_conflict) => {
                 let rows = fill_hidden_keys(item, rows);

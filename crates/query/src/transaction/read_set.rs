@@ -27,8 +27,10 @@ pub(super) struct ReadSet {
     memory: MemoryReservation,
     /// The views read. They count as their base tables, which are resolved only at commit.
     views: BTreeSet<CollectionId>,
-    /// The relations of which only the definition was read.
-    pub(super) inlined_relations: BTreeSet<CollectionId>,
+    /// The relations of the queries. Their definitions were read, even if none of their rows was.
+    pub(super) queried_relations: BTreeSet<CollectionId>,
+    /// The tables of the statements that write, even if they wrote no row.
+    pub(super) target_tables: BTreeSet<CollectionId>,
     /// The tables of which a `RETURNING` clause read every column, as `*` and a whole-row reference do.
     pub(super) returned_tables: BTreeSet<CollectionId>,
 }
@@ -87,12 +89,13 @@ impl ReadSet {
 
     /// Returns the relations that were read directly. A drop of any of their inputs also drops them.
     pub(super) fn list_relations(&self) -> impl Iterator<Item = CollectionId> {
-        self.views.iter().chain(&self.inlined_relations).copied().chain(self.list_tables())
+        self.views.iter().chain(&self.target_tables).copied().chain(self.list_tables())
     }
 
-    /// Returns the tables that were read directly, with repetitions.
+    /// Returns the relations whose columns were read, with repetitions. They include all such tables.
     pub(super) fn list_tables(&self) -> impl Iterator<Item = CollectionId> {
-        self.tables.keys().map(|partition| partition.collection).chain(self.returned_tables.iter().copied())
+        let definitions = self.returned_tables.iter().chain(&self.queried_relations).copied();
+        self.tables.keys().map(|partition| partition.collection).chain(definitions)
     }
 
     /// Returns a copy of the reads of each table partition of `catalog`.

@@ -151,3 +151,30 @@ async fn a_blind_write_depends_on_the_definition_that_it_used() {
         assert_eq!(fetch_result(&client, "COMMIT").await.err().as_deref(), expected, "{statement}");
     }
 }
+
+#[tokio::test]
+async fn a_statement_without_rows_depends_on_the_definition_that_it_used() {
+    let cluster = TestCluster::start_small();
+    let (client, operator) = (cluster.connect(0).await, cluster.connect(0).await);
+    query_rows(&operator, "CREATE TABLE audit (id int); CREATE TABLE kinds (kind int PRIMARY KEY, id int)").await;
+    let (add_column, drop_table) = ("ALTER TABLE events ADD note text", "DROP TABLE events");
+    let (insert, create) = ("INSERT INTO audit VALUES (1)", "CREATE TABLE reports (id int)");
+    let empty_insert = "INSERT INTO events SELECT 1 WHERE false";
+    for (statement, change, concurrent_ddl, expected) in [
+        (empty_insert, create, drop_table, Some("42P01")),
+        ("DELETE FROM events WHERE id = 5", "CREATE ROLE clerk", drop_table, Some("42P01")),
+        ("SAVEPOINT s; INSERT INTO events VALUES (1); ROLLBACK TO s", create, drop_table, Some("42P01")),
+        (empty_insert, create, add_column, None),
+        (empty_insert, "CREATE TABLE IF NOT EXISTS audit (id int)", drop_table, None),
+        ("SELECT * FROM events WHERE 1 = 0", insert, add_column, Some("40001")),
+        ("SELECT * FROM events WHERE id = ANY ('{}')", insert, add_column, Some("40001")),
+        ("SELECT * FROM kinds JOIN events USING (id) WHERE kind = 7", insert, add_column, Some("40001")),
+        ("SELECT * FROM kinds JOIN events USING (id) WHERE kind = 7", insert, drop_table, Some("42P01")),
+        ("SELECT * FROM kinds WHERE 1 = 0", insert, add_column, None),
+    ] {
+        query_rows(&operator, "DROP TABLE IF EXISTS events, reports; CREATE TABLE events (id int PRIMARY KEY)").await;
+        query_rows(&client, &format!("BEGIN; {statement}; {change}")).await;
+        query_rows(&operator, concurrent_ddl).await;
+        assert_eq!(fetch_result(&client, "COMMIT").await.err().as_deref(), expected, "{statement}; {change}");
+    }
+}
