@@ -19,3 +19,7 @@ inputs keep each other's hold for good.
 **A second case** was found by a tester of this fix (`joined_input_hold_lapses.py`). If the other input had an equal or earlier outage of its own, or inherited one in an
 election, the frontend reported nothing for it. When that outage expired, the leader published a later hold before the frontend could react. Now the leader holds the since
 of an expired outage for another 10 s, if any other outage remains. The test is `an_expired_outage_is_held_until_a_frontend_can_report_a_joined_input` (timeline).
+
+**A third case,** from reading: a subscriber that was away for those 10 s lost the hold, although it is promised the resume history. The leader now holds the since
+for the resume history and 10 s. That costs a collection one more resume history of changes while outages overlap. The same test now has its report arrive 69 s after
+the expiry. It was not run on real processes.

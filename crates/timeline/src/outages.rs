@@ -23,7 +23,7 @@ const RESUME_HISTORY_DIVISOR: u32 = 4;
 const MAX_REPLAY_DURATION_MS: u64 = 3_600_000;
 
 /// A frontend reports a joined input only after it has seen the input's own outage expire. The since of that outage is
-/// held for this much longer, which covers many reports and a reconnection.
+/// held for another resume history, in which an absent subscriber can return, and for this much longer, which covers many reports.
 const JOINED_REPORT_TIMEOUT_MS: u64 = 10_000;
 
 /// A view that lacks a hydrated replica of some partition, or did within [`MIN_OUTAGE_DURATION`]. That tolerance covers
@@ -143,7 +143,7 @@ impl Outages {
         for id in subscribed {
             if let Some(since) = previous_sinces.get(&id).filter(|since| sinces.get(&id) != Some(since)) {
                 let ended_at = self.joined_inputs.entry((id, *since)).or_default();
-                *ended_at = (resume_since + JOINED_REPORT_TIMEOUT_MS).max(*ended_at);
+                *ended_at = (published + JOINED_REPORT_TIMEOUT_MS).max(*ended_at);
             }
         }
     }

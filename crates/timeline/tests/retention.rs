@@ -255,10 +255,11 @@ fn the_other_inputs_of_a_subscription_keep_the_history_of_one_that_is_down() {
 fn an_expired_outage_is_held_until_a_frontend_can_report_a_joined_input() {
     let mut fixture = Fixture::new();
     fixture.policy.record_outages(&[(TABLE, 40_000)].into(), 100_000);
-    fixture.policy.record_outages(&[(VIEW, 45_000)].into(), 150_000);
-    for (published, expected) in [(159_000, 40_000), (160_000, 40_000), (169_000, 40_000), (170_000, 44_500)] {
+    fixture.policy.record_outages(&[(VIEW, 45_000)].into(), 200_000);
+    for (published, expected) in [(159_000, 40_000), (160_000, 40_000), (229_000, 40_000), (230_000, 44_500)] {
         fixture.policy.record_subscriptions([TABLE], published);
-        if published == 169_000 {
+        // The subscriber has left just after the expiry, and returns at the end of its resume history.
+        if published == 229_000 {
             fixture.policy.record_holds(FRONTEND, vec![Hold::new(HoldKind::Input, TABLE, 44_500)], published, 0);
         }
         assert_eq!(fixture.build_compaction(published).get_since(TABLE), expected, "at {published}");
