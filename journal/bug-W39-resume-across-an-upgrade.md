@@ -18,8 +18,8 @@ upgrade, which has no single time.
 
 **Cost.** After such an upgrade, every subscriber of a computed result needs one snapshot. Two fields in the lineage, and one in a command per election.
 
-**Left open.** By reading, not reproduced: the new build computes a view's changes from the end of its archive, usually up to 5 s before the recorded time. A
-subscription `UP TO` that time is not refused, and mixes both builds if the view's stored plan evaluates differently and has a change in those seconds.
-And a filter that only the new build folds to true leaves a plan of table columns, whose resume is accepted.
+**Later cases.** The journal of W73 has the restored deployment, and the subscription whose `UP TO` is just before the recorded time.
+
+**Left open.** By reading, not reproduced: a filter that only the new build folds to true leaves a plan of table columns, whose resume is accepted.
 
 **Tests.** `format_2::only_stored_values_are_followed_across_the_upgrade` (disk_format) and `lineage::tests::only_a_change_of_the_results_version_is_an_upgrade`.

@@ -6,13 +6,21 @@
 
 **Cause.** A subscription continued whenever its statement had gained result columns.
 
-**Fix.** With a natural join, it continues only if the added columns cannot change its rows, by the test that a resume uses. Otherwise it ends with 72000.
+**First fix.** With a natural join, it continued only if the added columns could not change its rows (`a_subscription_ends_when_its_resume_would_follow_other_rows`).
 
-**Rejected.** That test for every statement would end a running `SELECT DISTINCT *` at each `ADD COLUMN`, although its stream stays correct.
+**What stayed open,** found by a tester of that fix (`second_resume_changes_rows.py`). A resume that fell back to the plan for the earlier columns passed the
+migration unchecked. `to_jsonb(t), *`, `DISTINCT *` and a new column that hides an outer one diverged too.
 
-**Open, by reading.** So `DISTINCT *`, a set operation or ties of a `LIMIT` over `*` still continue, and a later resume has more columns and can have other rows.
+**Fix.** For every statement, the later plan, projected to the earlier result columns and optimized, must equal the earlier plan. A running subscription, a resume
+and a subscription that starts on the earlier plan all use that comparison. Columns from `UP TO` onwards do not count.
 
-**Test.** `a_subscription_ends_when_its_resume_would_follow_other_rows`.
+**Rejected.** The old test, that the plan reads no added column, misses `ORDER BY 5` and a list of column aliases, which an added column only shifts.
+Equality alone misses ties, because the optimizer prunes the added column from the input of a `LIMIT`. So ties have a test of their own.
 
-**More is open,** found by a tester of the fix (`second_resume_changes_rows.py`). A subscriber that is disconnected during the migration crosses it unchecked, because
-`SubscribedQuery::new` takes the column counts of the current catalog. `to_jsonb(t), *` and a new column that hides an outer one diverge too. Nothing is tried yet.
+**What failed.** That test first counted every shared subplan as having the added column, which ended `SELECT * FROM bays, LATERAL (... LIMIT 1)`.
+
+**Cost.** `ADD COLUMN` ends a running `SELECT DISTINCT *`, and a `LIMIT` over `*` of a join, although their streams would stay correct until a resume.
+Equal plans that the optimizer writes differently would give a needless 72000; none of the test's 20 ordinary queries does.
+
+**Test.** `added_columns_end_only_the_subscriptions_whose_rows_they_can_change` (view_consistency). `a_wildcard_has_the_columns_of_its_timestamp` had expected
+the earlier plan of a natural join to pass the migration, and now expects 72000.

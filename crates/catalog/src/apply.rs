@@ -345,7 +345,7 @@ impl Catalog {
             CatalogOp::DropCluster { id, cascade } => self.drop_cluster(*id, *cascade, timestamp)?,
             CatalogOp::CreateRole { name, options } => self.create_role(name, options)?,
             CatalogOp::AlterRole { name, options } => self.alter_role(name, options)?,
-            CatalogOp::DropRole { name } => self.drop_role(name)?,
+            CatalogOp::DropRole { name } => self.drop_role(name, timestamp)?,
             CatalogOp::SetPrivileges { target, grantee, privileges, is_granted } => {
                 self.set_privileges(target, grantee, privileges, *is_granted)?;
             }
@@ -585,7 +585,7 @@ impl Catalog {
         Ok(())
     }
 
-    fn drop_role(&mut self, name: &str) -> SqlResult<()> {
+    fn drop_role(&mut self, name: &str, timestamp: Timestamp) -> SqlResult<()> {
         self.require_role(name)?;
         check_user_defined_role(name)?;
         let owned_item = self.list_items().find(|item| item.owner == name).map(|item| item.name.to_string());
@@ -596,8 +596,10 @@ impl Catalog {
                 .with_detail(format!("owner of {owned}")));
         }
         self.roles.remove(name);
-        for role in self.roles.values_mut().filter(|role| role.member_of.contains(name)) {
-            Arc::make_mut(role).member_of.remove(name);
+        let members = self.roles.iter().filter(|(_, role)| role.member_of.contains(name));
+        for member in Vec::from_iter(members.map(|(member, _)| member.clone())) {
+            self.modify_role(&member)?.member_of.remove(name);
+            self.record_role_time(&member, timestamp);
         }
         for item in self.items.values_mut().filter(|item| item.grants.contains_key(name)) {
             Arc::make_mut(item).grants.remove(name);

@@ -1,4 +1,4 @@
-//! When the parts of the catalog changed that have no timestamp of their own: dropped names, schemas, and all of it.
+//! When the parts of the catalog changed that have no timestamp of their own: dropped names, schemas, roles, and all of it.
 
 use tidemark_repr::Timestamp;
 
@@ -18,11 +18,17 @@ pub(crate) struct ChangeTimes {
     /// The creations, drops and grants of schemas.
     #[serde(default)]
     schemas: Arc<SchemaTimes>,
+    /// By role, the changes of its memberships and of its `SUPERUSER` attribute.
+    #[serde(default)]
+    roles: Arc<SchemaTimes>,
+    /// By grantee, the grants and revocations of `USAGE` on any schema.
+    #[serde(default)]
+    usage_grants: Arc<SchemaTimes>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct SchemaTimes {
-    /// The last change in each schema.
+    /// The last change in each schema, or of each role.
     timestamps: BTreeMap<String, Timestamp>,
     /// The last change that was evicted from `timestamps`.
     evicted_timestamp: Timestamp,
@@ -60,6 +66,32 @@ impl Catalog {
         {
             Arc::make_mut(&mut self.change_times.schemas).record_timestamp(name, timestamp);
         }
+        match operation {
+            CatalogOp::SetMembership { member: name, .. }
+            | CatalogOp::AlterRole { name, options: RoleOptions { is_superuser: Some(_), .. } }
+            | CatalogOp::DropRole { name } => self.record_role_time(name, timestamp),
+            CatalogOp::SetPrivileges { target: GrantTarget::Schema(_), grantee, privileges, .. }
+                if privileges.contains(&Privilege::Usage) =>
+            {
+                Arc::make_mut(&mut self.change_times.usage_grants).record_timestamp(grantee, timestamp);
+            }
+            _ => {}
+        }
+    }
+
+    /// Records that `role` can have gained or lost the access to any schema at `timestamp`.
+    pub(crate) fn record_role_time(&mut self, role: &str, timestamp: Timestamp) {
+        Arc::make_mut(&mut self.change_times.roles).record_timestamp(role, timestamp);
+    }
+
+    /// Returns a timestamp after which no grant or revocation has changed whether `user` may search `schema`.
+    pub(crate) fn get_search_timestamp(&self, user: &str, schema: &str) -> Timestamp {
+        // The first changed membership of a former chain belongs to a role that `user` still inherits from.
+        let roles = self.list_inherited_roles(user);
+        let find_last = |times: &SchemaTimes| roles.iter().map(|role| times.get_timestamp(role)).fold(0, Ord::max);
+        let grants = &self.change_times.usage_grants;
+        let granted_at = find_last(grants).max(grants.get_timestamp(PUBLIC_ROLE));
+        find_last(&self.change_times.roles).max(granted_at.min(self.get_schema_timestamp(schema)))
     }
 
     /// Records that the item `name` has been removed at `timestamp`.

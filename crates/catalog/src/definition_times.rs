@@ -15,14 +15,16 @@ pub struct UsedDefinitions {
     pub column_counts: BTreeMap<CollectionId, usize>,
     /// The names that the search path tried before it found one of its relations.
     pub skipped_names: BTreeSet<QualifiedName>,
+    /// The names that follow one of its relations in the search path, each with the schema of that relation.
+    pub hidden_names: BTreeSet<(QualifiedName, String)>,
+    /// The role whose privileges decide which schemas count in the search path.
+    pub user: String,
     /// Its search path, if it depends on which of those schemas exist.
     pub searched_schemas: Vec<String>,
     /// Whether it depends on the existence of any schema.
     pub reads_schemas: bool,
     /// Whether it reads a system relation that any DDL can change.
     pub reads_all_objects: bool,
-    /// Whether its own text has a `NATURAL JOIN`, for which an added column can become a key.
-    pub has_natural_join: bool,
 }
 
 impl Table {
@@ -37,18 +39,56 @@ impl Catalog {
     pub fn get_definition_timestamp(&self, definitions: &UsedDefinitions) -> Timestamp {
         let restore_end = self.list_restore_intervals().last().map_or(0, |interval| interval.end);
         let definition_times = self.list_definition_times(definitions).map(|(timestamp, ..)| timestamp);
-        let drop_times = definitions.skipped_names.iter().map(|name| self.get_drop_timestamp(name));
-        definition_times.chain(drop_times).fold(restore_end.max(self.get_system_timestamp(definitions)), Ord::max)
+        definition_times.fold(restore_end.max(self.get_name_timestamp(definitions)), Ord::max)
+    }
+
+    /// Returns a timestamp since which the statement's names and its reads of the catalog have had their present meaning.
+    pub fn get_name_timestamp(&self, definitions: &UsedDefinitions) -> Timestamp {
+        let name_times = self.list_alternative_names(definitions).map(|(timestamp, _)| timestamp);
+        name_times.fold(self.get_system_timestamp(definitions), Ord::max)
+    }
+
+    /// Lists the other relations that an unqualified name can have meant, each with a timestamp since which it has not.
+    fn list_alternative_names<'a>(
+        &self,
+        definitions: &'a UsedDefinitions,
+    ) -> impl Iterator<Item = (Timestamp, &'a QualifiedName)> {
+        let exists = |name: &QualifiedName| self.find_item(&name.schema, &name.item).is_some();
+        let skipped = definitions.skipped_names.iter().map(move |name| {
+            let revoked_at = if exists(name) { self.get_search_timestamp(&definitions.user, &name.schema) } else { 0 };
+            (revoked_at.max(self.get_drop_timestamp(name)), name)
+        });
+        let hidden = definitions.hidden_names.iter().map(move |(name, found_schema)| {
+            let dropped_at = if exists(name) { Timestamp::MAX } else { self.get_drop_timestamp(name) };
+            (dropped_at.min(self.get_search_timestamp(&definitions.user, found_schema)), name)
+        });
+        skipped.chain(hidden)
+    }
+
+    /// Returns a name that the search path has skipped for `definitions` in an earlier catalog, and finds in this one.
+    pub fn find_hiding_name<'a>(&self, definitions: &'a UsedDefinitions) -> Option<&'a QualifiedName> {
+        definitions.skipped_names.iter().find(|name| {
+            self.find_item(&name.schema, &name.item).is_some()
+                && self.may_search_schema(&definitions.user, &name.schema)
+        })
+    }
+
+    /// Returns the time of the last column that a table among `definitions` has gained through `timestamp`, or 0.
+    pub fn get_last_column_timestamp(&self, definitions: &UsedDefinitions, timestamp: Timestamp) -> Timestamp {
+        let tables = definitions.column_counts.keys().filter_map(|id| self.get_item(*id)?.as_table());
+        let column_times = tables.flat_map(|table| &table.column_timestamps).copied();
+        column_times.filter(|added_at| *added_at <= timestamp).fold(0, Ord::max)
     }
 
     /// Returns the time since which the statement's reads of the catalog itself have had their present results.
     fn get_system_timestamp(&self, definitions: &UsedDefinitions) -> Timestamp {
+        let get_timestamp =
+            |name: &String| self.get_schema_timestamp(name).max(self.get_search_timestamp(&definitions.user, name));
+        let searched_at = definitions.searched_schemas.iter().map(get_timestamp).fold(0, Ord::max);
         match definitions {
             UsedDefinitions { reads_all_objects: true, .. } => self.get_change_timestamp(),
-            UsedDefinitions { reads_schemas: true, .. } => self.get_schema_change_timestamp(),
-            UsedDefinitions { searched_schemas, .. } => {
-                searched_schemas.iter().map(|name| self.get_schema_timestamp(name)).fold(0, Ord::max)
-            }
+            UsedDefinitions { reads_schemas: true, .. } => self.get_schema_change_timestamp().max(searched_at),
+            _ => searched_at,
         }
     }
 
@@ -66,8 +106,8 @@ impl Catalog {
             return Err(build_error(format!("the query reads the catalog, which changed at {changed_at}"))
                 .with_hint("Read the system relations in a query of their own, at the current timestamp."));
         }
-        if let Some(name) = definitions.skipped_names.iter().find(|name| self.get_drop_timestamp(name) > timestamp) {
-            return Err(build_error(format!("\"{}\" can then have meant {name}, which was dropped later", name.item))
+        if let Some((_, name)) = self.list_alternative_names(definitions).find(|(ended_at, _)| *ended_at > timestamp) {
+            return Err(build_error(format!("\"{}\" can then have meant {name}, before a drop or a grant", name.item))
                 .with_hint("Qualify the name with its schema."));
         }
         match self.list_definition_times(definitions).find(|(defined_at, ..)| *defined_at > timestamp) {

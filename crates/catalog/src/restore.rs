@@ -41,6 +41,9 @@ pub(crate) struct RestoreState {
     /// The default cluster of the last backup. The target's clusters are numbered in the order in which its workers started.
     #[serde(default)]
     default_cluster: Option<ClusterId>,
+    /// The times at which the restored history passes to a build with another results version.
+    #[serde(default)]
+    upgrades: BTreeSet<Timestamp>,
 }
 
 impl Catalog {
@@ -74,6 +77,16 @@ impl Catalog {
     pub fn get_first_timestamp(&self, item: &Item) -> Timestamp {
         let has_restored_history = item.id.0 < self.restores.first_new_item_id && item.get_retain_history_ms() > 0;
         if has_restored_history { 0 } else { item.created_at }
+    }
+
+    /// Adds the times of `upgrades` to those that a restore of this catalog inherits.
+    pub fn record_restored_upgrades(&mut self, upgrades: impl IntoIterator<Item = Timestamp>) {
+        self.restores.upgrades.extend(upgrades);
+    }
+
+    /// Returns the time of the first upgrade after `timestamp` in the restored history.
+    pub fn find_restored_upgrade_after(&self, timestamp: Timestamp) -> Option<Timestamp> {
+        self.restores.upgrades.iter().copied().find(|upgraded_at| timestamp < *upgraded_at)
     }
 
     pub(crate) fn list_restore_intervals(&self) -> &[Range<Timestamp>] {
@@ -144,6 +157,7 @@ impl Catalog {
                 first_new_item_id: source.next_item_id + used_id_count,
                 intervals: source.restores.intervals.clone(),
                 default_cluster: None,
+                upgrades: source.restores.upgrades.clone(),
             },
             schemas: source.schemas.clone(),
             roles: source.roles.clone(),

@@ -83,6 +83,11 @@ impl Lineage {
         self.upgrades.iter().copied().find(|first_cut| timestamp < *first_cut)
     }
 
+    /// Lists the first cut of each such build, ascending.
+    pub fn list_upgrades(&self) -> &[Timestamp] {
+        &self.upgrades
+    }
+
     /// Records the results `version` of the build whose epoch is about to start with `first_cut`.
     pub fn record_results_version(&mut self, version: Option<String>, first_cut: Timestamp) {
         if version != self.results_version && !self.epochs.is_empty() {

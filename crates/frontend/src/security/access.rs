@@ -101,7 +101,7 @@ impl ReadAccess {
         Err(error)
     }
 
-    fn check_access(&self, Metadata { catalog, version, .. }: &Metadata) -> SqlResult<()> {
+    fn check_access(&mut self, Metadata { catalog, version, .. }: &Metadata) -> SqlResult<()> {
         catalog.check_required_privileges(&self.user, &self.privileges)?;
         if let Some(item) = self.items.iter().find(|item| catalog.get_item(item.id).is_none()) {
             return Err(SqlError::new(SqlState::UNDEFINED_TABLE, format!("\"{}\" was dropped", item.name.item)));
@@ -123,6 +123,6 @@ impl ReadAccess {
                 "privileges that the subscription can depend on were revoked and granted since its last fetch";
             return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Resume the subscription."));
         }
-        self.query.as_ref().map_or(Ok(()), |query| query.check_meaning(catalog))
+        self.query.as_mut().map_or(Ok(()), |query| query.check_meaning(catalog))
     }
 }

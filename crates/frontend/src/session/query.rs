@@ -28,8 +28,8 @@ use crate::server::Frontend;
 use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};
 use crate::subscribe::{
-    SubscribedQuery, Subscription, SubscriptionRequest, check_archived_views, check_no_added_column, check_position,
-    check_resume_time, only_adds_result_columns,
+    SubscribedQuery, Subscription, SubscriptionRequest, check_archived_views, check_position, check_resume_time,
+    check_same_rows, find_upgrade_after,
 };
 use crate::threads::{MAX_SESSION_THREAD_WORK_BYTES, move_task};
 
@@ -237,14 +237,11 @@ impl Session {
         if let Action::Subscribe(plan) = &source.action {
             let earlier_plan = self.resolve_plan(&prepared.with_variable_columns(), &earlier).map_err(convert_error)?;
             let earlier_plan = earlier_plan.get_row_source();
-            let column_counts = earlier.list_column_counts(source.definitions.column_counts.keys().copied());
+            let comparison = check_same_rows(source, current, earlier_plan, &earlier);
             let count_columns = |compiled: &Compiled| compiled.columns.as_ref().map(|columns| columns.len());
-            if count_columns(earlier_plan) == count_columns(source) {
-                return check_no_added_column(source, column_counts, current).map(|()| current.clone());
-            }
             // A subscriber that resumes across `ADD COLUMN` needs the new column's values, which arrive as updates.
-            if !plan.with_snapshot && only_adds_result_columns(source, earlier_plan, column_counts, current) {
-                return Ok(current.clone());
+            if count_columns(earlier_plan) == count_columns(source) || (!plan.with_snapshot && comparison.is_ok()) {
+                return comparison.map(|()| current.clone());
             }
         }
         self.resolve_plan(prepared, &earlier).map_err(convert_error)?;
@@ -265,7 +262,8 @@ impl Session {
         let current_catalog = self.ask_oracle().await?.catalog;
         check_position(plan, deployment, self.frontend.node.deployment_identity, &current_catalog)?;
         let (StatementSnapshot { timestamp, catalog }, hold) = self.select_historical_snapshot(prepared, as_of).await?;
-        let read_timestamp = self.ask_oracle().await?.timestamp;
+        let (read_timestamp, current_catalog) =
+            self.ask_oracle().await.map(|answer| (answer.timestamp, answer.catalog))?;
         // A subscription can outlive any snapshot hold that is reasonable.
         self.timeline.discard_oracle_answer();
         if let Some(up_to) = up_to.filter(|&up_to| up_to < timestamp) {
@@ -276,24 +274,33 @@ impl Session {
         let Action::Subscribe(plan) = &compiled.get_row_source().action else {
             return Err(SqlError::internal("SUBSCRIBE was compiled to another statement"));
         };
-        if as_of.is_some() {
-            let lineage = self.frontend.node.control.watch_lineage();
-            match plan.with_snapshot {
-                true => check_archived_views(&plan.relation, timestamp, up_to, &lineage.borrow(), &catalog)?,
-                false => check_resume_time(&plan.relation, timestamp, &lineage.borrow(), &catalog)?,
-            }
+        let lineage = self.frontend.node.control.watch_lineage();
+        let upgraded_at = as_of.and_then(|_| find_upgrade_after(timestamp, &lineage.borrow(), &catalog));
+        if as_of.is_some() && !plan.with_snapshot {
+            check_resume_time(&plan.relation, timestamp, &lineage.borrow(), &catalog)?;
+        }
+        if let Some(upgraded_at) = upgraded_at {
+            check_archived_views(&plan.relation, timestamp, up_to, upgraded_at, &catalog)?;
         }
         move_task(&self.frontend.background).await;
         let (parameters, context) = (&parameters.unpack(), &borrow_context!(self, timestamp));
         let (user, privileges) = (&self.settings.bind_context.user, &compiled.get_row_source().privileges);
-        let query = prepared
-            .parsed
-            .clone()
-            .map(|parsed| SubscribedQuery::new(parsed, self.settings.bind_context.clone(), compiled.clone(), &catalog));
+        let mut query = prepared.parsed.clone().map(|parsed| {
+            SubscribedQuery::new(parsed, self.settings.bind_context.clone(), compiled.clone(), &catalog, up_to)
+        });
+        if let Some(query) = &mut query {
+            // `catalog` can lack the columns that were added after `timestamp`.
+            self.connection.run_interruptibly(|| query.check_columns(&current_catalog))??;
+        }
         let access = ReadAccess::new(&self.frontend.node.control, &catalog, user, privileges, query);
         let request =
             SubscriptionRequest { plan, catalog, access, as_of: hold, up_to, read_timestamp, parameters, context };
-        self.connection.run_interruptibly(|| Subscription::start(&self.frontend, request))?.map(Box::new)
+        let mut subscription =
+            Box::new(self.connection.run_interruptibly(|| Subscription::start(&self.frontend, request))??);
+        if let Some(up_to) = up_to.filter(|up_to| upgraded_at.is_some() && *up_to > timestamp + 1) {
+            self.connection.wait_for(Box::pin(subscription.check_archives(&self.frontend, timestamp..up_to))).await??;
+        }
+        Ok(subscription)
     }
 
     /// Returns the rows of the system relations that `query` reads.

@@ -1,145 +1,268 @@
 //! Ends a subscription, and refuses its resume, once DDL has changed the meaning of its query.
 //!
-//! A dataflow never changes. If the query now uses the new column, as a whole-row reference does, the subscriber's rows
-//! would differ from those of the query, and a resume would retract rows that it never received.
+//! A dataflow never changes, but a resume binds the statement again. With another plan it would retract rows that the
+//! subscriber never received.
+//!
+//! # Invariant
+//!
+//! At each position from which a resume is accepted, the subscriber has the rows of the resume's plan, apart from added
+//! result columns. Two rules give that:
+//!
+//! - A subscription passes a time only if its statement has the same rows in a catalog of that time or a later one.
+//! - A resume is accepted only if no name has changed its meaning since the position ([`Catalog::check_definitions`]),
+//!   and if its plan has the same rows as the plan for the columns of the position.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
-use tidemark_expr::{RelationExpr, ScalarExpr};
-use tidemark_repr::{CollectionId, Column, Row, SqlError, SqlResult, SqlState};
+use tidemark_expr::{LocalId, RelationExpr, ScalarExpr};
+use tidemark_repr::{CollectionId, Column, Row, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_sql::BindContext;
 use tidemark_sql::optimizer::optimize;
 
 use crate::statement::{Action, Compiled, Parsed};
+
+/// Replaces an added column. No statement has this parameter, and the optimizer removes it if nothing needs it.
+const MARKER: ScalarExpr = ScalarExpr::Parameter(usize::MAX);
 
 /// The statement of a running subscription.
 pub struct SubscribedQuery {
     parsed: Arc<Parsed>,
     context: Arc<BindContext>,
     compiled: Arc<Compiled>,
-    /// The tables that it reads, each with the number of columns that it had at the start.
-    column_counts: Vec<(CollectionId, usize)>,
+    /// The time of the last column that its tables have in `compiled`.
+    column_timestamp: Timestamp,
+    /// The columns that were added through this time change no row.
+    checked_column_timestamp: Timestamp,
+    /// The [`Catalog::get_name_timestamp`] of the last catalog in which its names had their meaning.
+    checked_name_timestamp: Timestamp,
+    /// The last time before `UP TO`.
+    last_timestamp: Timestamp,
 }
 
 impl SubscribedQuery {
     /// `compiled` is the plan of `parsed` for `context` and `catalog`.
-    pub fn new(parsed: Arc<Parsed>, context: Arc<BindContext>, compiled: Arc<Compiled>, catalog: &Catalog) -> Self {
-        let tables = compiled.get_row_source().definitions.column_counts.keys().copied();
-        Self { column_counts: catalog.list_column_counts(tables).collect(), parsed, context, compiled }
+    pub fn new(
+        parsed: Arc<Parsed>,
+        context: Arc<BindContext>,
+        compiled: Arc<Compiled>,
+        catalog: &Catalog,
+        up_to: Option<Timestamp>,
+    ) -> Self {
+        let definitions = &compiled.get_row_source().definitions;
+        let column_timestamp = catalog.get_last_column_timestamp(definitions, Timestamp::MAX);
+        Self {
+            column_timestamp,
+            checked_column_timestamp: column_timestamp,
+            checked_name_timestamp: catalog.get_name_timestamp(definitions),
+            last_timestamp: up_to.map_or(Timestamp::MAX, |up_to| up_to.saturating_sub(1)),
+            parsed,
+            context,
+            compiled,
+        }
     }
 
-    /// Fails with 72000 if the statement has as many result columns in the later `catalog`, but uses an added column.
-    /// If `*` gives it further result columns instead, the subscription continues with the original ones, unless a
-    /// natural join can have gained a key. It also fails if a new relation hides one that the statement names.
-    pub fn check_meaning(&self, catalog: &Arc<Catalog>) -> SqlResult<()> {
-        let mut skipped_names = self.compiled.get_row_source().definitions.skipped_names.iter();
-        let has_new_name = skipped_names.any(|name| catalog.find_item(&name.schema, &name.item).is_some());
-        if !has_new_name
-            && catalog.list_column_counts(self.column_counts.iter().map(|(id, _)| *id)).eq(self.column_counts.clone())
-        {
-            return Ok(());
-        }
-        let hints = Vec::from_iter(self.compiled.parameter_types.iter().copied().map(Some));
-        let compiled = match self.parsed.compile(catalog, &self.context, &hints) {
-            Ok(compiled) => compiled,
-            // These classes concern resources, interruptions and internal errors.
-            Err(error) if matches!(&error.state.0[..2], b"53" | b"57" | b"XX") => return Err(error),
-            // The statement has no other meaning that a client could compare its rows with. A resume from such a time is refused.
-            Err(_) => return Ok(()),
-        };
-        let (old, new) = (self.compiled.get_row_source(), compiled.get_row_source());
-        // The search path skips a schema that the role may not use, so only the new plan tells what a name means.
-        if let Some(name) = old.definitions.skipped_names.difference(&new.definitions.skipped_names).next() {
+    /// Fails with 72000 if the statement can have other rows in the later `catalog`. If `*` only gives it further result
+    /// columns, the subscription continues with the original ones.
+    pub fn check_meaning(&mut self, catalog: &Arc<Catalog>) -> SqlResult<()> {
+        self.check_names(catalog)?;
+        self.check_columns(catalog)
+    }
+
+    fn check_names(&mut self, catalog: &Arc<Catalog>) -> SqlResult<()> {
+        let Compiled { definitions, dependencies, .. } = self.compiled.get_row_source();
+        if let Some(name) = catalog.find_hiding_name(definitions) {
             let message = format!("\"{}\" now means another relation than the subscription reads", name.item);
             return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message)
                 .with_hint("Subscribe with a snapshot, or qualify the name with its schema."));
         }
-        if old.columns.as_ref().map(|columns| columns.len()) != new.columns.as_ref().map(|columns| columns.len())
-            && (!new.definitions.has_natural_join
-                || only_adds_result_columns(new, old, self.column_counts.iter().copied(), catalog))
+        // The binder folds `current_schema()` and casts to `regnamespace` or `regclass` to constants.
+        let name_timestamp = catalog.get_name_timestamp(definitions);
+        if name_timestamp != self.checked_name_timestamp
+            || dependencies.iter().any(|id| catalog.get_item(*id).is_none())
         {
-            return Ok(());
+            let compiled = self.compile_statement(&self.select_columns(catalog, self.column_timestamp))?;
+            if compiled.as_deref().map(get_relation).transpose()? != Some(get_relation(&self.compiled)?) {
+                let message = "a change of a schema, a relation or a grant changes the result of the subscription";
+                return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a snapshot."));
+            }
         }
-        check_no_added_column(new, self.column_counts.iter().copied(), catalog)
+        self.checked_name_timestamp = name_timestamp;
+        Ok(())
+    }
+
+    /// The part of [`Self::check_meaning`] that concerns added columns.
+    pub fn check_columns(&mut self, catalog: &Arc<Catalog>) -> SqlResult<()> {
+        let definitions = &self.compiled.get_row_source().definitions;
+        let last_added_at = catalog.get_last_column_timestamp(definitions, self.last_timestamp);
+        let mut added_at = last_added_at;
+        while added_at > self.checked_column_timestamp {
+            let later_catalog = self.select_columns(catalog, added_at);
+            let Some(later) = self.compile_statement(&later_catalog)? else {
+                // No resume starts where the statement is invalid, but one can start before that.
+                added_at = catalog.get_last_column_timestamp(definitions, added_at - 1);
+                continue;
+            };
+            if later.get_row_source().definitions.column_counts != definitions.column_counts {
+                // Unlike `compiled`, this plan has the indexes and the privileges of `later`.
+                let earlier_catalog = self.select_columns(catalog, self.column_timestamp);
+                let earlier = self.compile_statement(&earlier_catalog)?.unwrap_or_else(|| self.compiled.clone());
+                check_same_rows(later.get_row_source(), &later_catalog, earlier.get_row_source(), &earlier_catalog)?;
+            }
+            break;
+        }
+        self.checked_column_timestamp = last_added_at.max(self.checked_column_timestamp);
+        Ok(())
+    }
+
+    /// Returns `catalog` without the columns that the statement's tables have gained after `timestamp`.
+    fn select_columns(&self, catalog: &Arc<Catalog>, timestamp: Timestamp) -> Arc<Catalog> {
+        let definitions = &self.compiled.get_row_source().definitions;
+        match catalog.get_last_column_timestamp(definitions, Timestamp::MAX) > timestamp {
+            true => Arc::new(catalog.remove_later_columns(definitions, timestamp)),
+            false => catalog.clone(),
+        }
+    }
+
+    /// Returns `None` if the statement is invalid in `catalog`.
+    fn compile_statement(&self, catalog: &Arc<Catalog>) -> SqlResult<Option<Arc<Compiled>>> {
+        let hints = Vec::from_iter(self.compiled.parameter_types.iter().copied().map(Some));
+        match self.parsed.compile(catalog, &self.context, &hints) {
+            // These classes concern resources, interruptions and internal errors.
+            Err(error) if matches!(&error.state.0[..2], b"53" | b"57" | b"XX") => Err(error),
+            result => Ok(result.ok()),
+        }
     }
 }
 
-/// Fails with 72000 if the rows of the subscription `compiled` depend on a column beyond a table's `column_counts`.
-pub fn check_no_added_column(
-    compiled: &Compiled,
-    column_counts: impl IntoIterator<Item = (CollectionId, usize)>,
-    catalog: &Catalog,
+fn get_relation(compiled: &Compiled) -> SqlResult<&RelationExpr> {
+    match &compiled.get_row_source().action {
+        Action::Subscribe(plan) => Ok(&plan.relation),
+        _ => Err(SqlError::internal("SUBSCRIBE was compiled to another statement")),
+    }
+}
+
+/// Fails with 72000 unless the subscription `later` is `earlier` with at most further result columns. Both are plans of
+/// one statement, and their catalogs differ only in added columns.
+pub fn check_same_rows(
+    later: &Compiled,
+    later_catalog: &Catalog,
+    earlier: &Compiled,
+    earlier_catalog: &Catalog,
 ) -> SqlResult<()> {
-    let Action::Subscribe(plan) = &compiled.action else {
-        return Err(SqlError::internal("SUBSCRIBE was compiled to another statement"));
-    };
-    for (id, column_count) in column_counts {
-        // The optimizer removes a column that only the `*` of a subquery includes.
-        if compiled.definitions.column_counts.get(&id) > Some(&column_count)
-            && reads_later_column(&plan.relation, id, column_count, catalog)
-        {
-            let table = &catalog.require_item(id)?.name;
-            let message = format!("a column that was added to {table} changes the result of the subscription");
-            return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a snapshot."));
-        }
+    let tables = later.definitions.column_counts.keys().copied();
+    let counts = earlier_catalog.list_column_counts(tables.clone()).zip(later_catalog.list_column_counts(tables));
+    let column_counts = counts.filter(|(old, new)| old != new).map(|(old, _)| old).collect();
+    let added = AddedColumns { column_counts, catalog: earlier_catalog };
+    let Some(&(table, _)) = added.column_counts.first() else { return Ok(()) };
+    let (relation, expected) = (get_relation(later)?, added.normalize_plan(get_relation(earlier)?.clone()));
+    let [columns, earlier_columns] = [later, earlier].map(|plan| plan.columns.as_deref().unwrap_or_default());
+    let indexes = added.find_earlier_columns(relation, columns, earlier_columns);
+    if indexes.is_some_and(|indexes| added.normalize_plan(relation.clone().project(indexes)) == expected)
+        && !TieAnalysis::analyze_plan(&added.normalize_plan(relation.clone()), &mut BTreeMap::new()).has_changed_ties
+    {
+        return Ok(());
     }
-    Ok(())
+    let table = &later_catalog.require_item(table)?.name;
+    let message = format!("a column that was added to {table} changes the result of the subscription");
+    Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a current snapshot."))
 }
 
-/// Returns whether the subscription `compiled`, a plan for `catalog`, has the rows of `earlier_plan` with further columns.
-/// `column_counts` are those of the tables in `earlier_plan`.
-pub fn only_adds_result_columns(
-    compiled: &Compiled,
-    earlier_plan: &Compiled,
-    column_counts: impl IntoIterator<Item = (CollectionId, usize)>,
-    catalog: &Catalog,
-) -> bool {
-    let (Action::Subscribe(plan), Some(columns), Some(earlier_columns)) =
-        (&compiled.action, &compiled.columns, &earlier_plan.columns)
-    else {
-        return false;
-    };
-    let column_counts = Vec::from_iter(column_counts);
-    let are_unchanged = |indexes: Vec<usize>| {
-        let projected = plan.relation.clone().project(indexes);
-        column_counts.iter().all(|&(id, column_count)| !reads_later_column(&projected, id, column_count, catalog))
-    };
-    let envelope_column_count = columns.len() - plan.relation.get_arity();
-    let (columns, mut indexes) = (&columns[envelope_column_count..], Vec::new());
-    let mut expected_columns = &earlier_columns[envelope_column_count..];
-    for (index, column) in columns.iter().enumerate() {
-        // An added column can have the name and the type of another table's.
-        let count_equal = |list: &[Column]| list.iter().filter(|other| *other == column).count();
-        if expected_columns.first() == Some(column)
-            && (count_equal(&columns[index..]) == count_equal(expected_columns) || are_unchanged(vec![index]))
-        {
-            indexes.push(index);
-            expected_columns = &expected_columns[1..];
-        }
-    }
-    expected_columns.is_empty() && are_unchanged(indexes)
+/// The difference between two catalogs.
+struct AddedColumns<'a> {
+    /// The tables that have gained columns, each with its number of columns in `catalog`.
+    column_counts: Vec<(CollectionId, usize)>,
+    /// The earlier catalog.
+    catalog: &'a Catalog,
 }
 
-/// Returns whether `plan` can depend on a column of `table` beyond its first `column_count`. Those columns are replaced
-/// with a parameter that no statement has, which the optimizer removes if nothing needs it.
-fn reads_later_column(plan: &RelationExpr, table: CollectionId, column_count: usize, catalog: &Catalog) -> bool {
-    const MARKER: ScalarExpr = ScalarExpr::Parameter(usize::MAX);
-    let mut marked = plan.clone();
-    marked.visit_mut(&mut |operator| {
-        if let RelationExpr::Get { collection, arity, .. } = *operator
-            && collection == table
-            && arity > column_count
-        {
-            let earlier = RelationExpr::Get { collection, arity: column_count, padding: Row::EMPTY };
-            *operator = earlier.map(vec![MARKER; arity - column_count]);
+impl AddedColumns<'_> {
+    /// Returns `plan` with [`MARKER`] for each added column that it needs. The result serves only for comparisons.
+    fn normalize_plan(&self, mut plan: RelationExpr) -> RelationExpr {
+        plan.visit_mut(&mut |operator| {
+            if let RelationExpr::Get { collection, arity, .. } = *operator
+                && let Some(&(_, column_count)) = self.column_counts.iter().find(|(table, _)| *table == collection)
+            {
+                let earlier = RelationExpr::Get { collection, arity: arity.min(column_count), padding: Row::EMPTY };
+                *operator = earlier.map(vec![MARKER; arity.saturating_sub(column_count)]);
+            }
+        });
+        // The first pass removes the unused markers, which can be in the way of other rewrites.
+        optimize(optimize(plan, self.catalog), self.catalog)
+    }
+
+    /// Returns the index in `relation` of each of `earlier_columns`. Both lists start with the columns of the envelope.
+    fn find_earlier_columns(
+        &self,
+        relation: &RelationExpr,
+        columns: &[Column],
+        earlier_columns: &[Column],
+    ) -> Option<Vec<usize>> {
+        let is_added = |index| has_marker(&self.normalize_plan(relation.clone().project(vec![index])));
+        let envelope_column_count = columns.len() - relation.get_arity();
+        let (columns, mut indexes) = (&columns[envelope_column_count..], Vec::new());
+        let mut expected_columns = &earlier_columns[envelope_column_count..];
+        for (index, column) in columns.iter().enumerate() {
+            // An added column can have the name and the type of another table's.
+            let count_equal = |list: &[Column]| list.iter().filter(|other| *other == column).count();
+            if expected_columns.first() == Some(column)
+                && (count_equal(&columns[index..]) == count_equal(expected_columns) || !is_added(index))
+            {
+                indexes.push(index);
+                expected_columns = &expected_columns[1..];
+            }
         }
-    });
-    let mut has_marker = false;
-    optimize(marked, catalog).visit(&mut |operator| {
-        for scalar in operator.list_scalars() {
-            scalar.visit(&mut |operand| has_marker |= *operand == MARKER);
+        expected_columns.is_empty().then_some(indexes)
+    }
+}
+
+fn has_own_marker(operator: &RelationExpr) -> bool {
+    operator.list_scalars().into_iter().any(|scalar| scalar.contains(|operand| *operand == MARKER))
+}
+
+fn has_marker(plan: &RelationExpr) -> bool {
+    has_own_marker(plan) || plan.list_inputs().into_iter().any(has_marker)
+}
+
+/// Decides whether an added column can select among rows that differ in the earlier columns. Ties are broken by the whole
+/// row, in which an added column follows the earlier ones of its own table, but can precede those of another input.
+#[derive(Clone, Copy, Default)]
+struct TieAnalysis {
+    has_added_column: bool,
+    combines_inputs: bool,
+    has_changed_ties: bool,
+}
+
+impl TieAnalysis {
+    /// `bindings` has the results for the values of the enclosing `Let` operators.
+    fn analyze_plan(plan: &RelationExpr, bindings: &mut BTreeMap<LocalId, Self>) -> Self {
+        let combines_inputs = match plan {
+            RelationExpr::LocalGet { id, .. } => return bindings.get(id).copied().unwrap_or_default(),
+            RelationExpr::Let { id, value, body } => {
+                let value = Self::analyze_plan(value, bindings);
+                bindings.insert(*id, value);
+                return Self::analyze_plan(body, bindings);
+            }
+            RelationExpr::BinaryJoin { kind, .. } => kind.has_right_columns(),
+            RelationExpr::Join { .. } | RelationExpr::FlatMap { .. } | RelationExpr::Union { .. } => true,
+            _ => false,
+        };
+        let mut result = Self { has_added_column: has_own_marker(plan), combines_inputs, has_changed_ties: false };
+        for input in plan.list_inputs() {
+            let input = Self::analyze_plan(input, bindings);
+            result.has_added_column |= input.has_added_column;
+            result.combines_inputs |= input.combines_inputs;
+            result.has_changed_ties |= input.has_changed_ties;
         }
-    });
-    has_marker
+        match plan {
+            // It needs all columns of its input, so an added one there makes the two plans differ.
+            RelationExpr::Distinct { .. } => result.has_added_column = false,
+            RelationExpr::TopK { .. } | RelationExpr::Window { .. } => {
+                result.has_changed_ties |= result.has_added_column && result.combines_inputs;
+            }
+            _ => {}
+        }
+        result
+    }
 }

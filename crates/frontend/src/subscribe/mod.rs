@@ -4,6 +4,7 @@
 //! no more memory than its stream's credit. All state is updated between waits, so an interrupted
 //! call loses nothing.
 
+mod archive_check;
 mod copy;
 mod definition;
 mod envelope;
@@ -17,6 +18,7 @@ mod steps;
 mod upsert;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
@@ -28,12 +30,12 @@ use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{JoinedInputsHold, SnapshotHold, SubscriptionHold};
 
 pub use self::copy::{EncodingCache, SubscriptionEncoder};
-pub use self::definition::{SubscribedQuery, check_no_added_column, only_adds_result_columns};
+pub use self::definition::{SubscribedQuery, check_same_rows};
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
 use self::input::InputStream;
 use self::position::wait_until_in_lineage;
-pub use self::position::{check_archived_views, check_position, check_resume_time};
+pub use self::position::{check_archived_views, check_position, check_resume_time, find_upgrade_after};
 use self::sequencer::{Event, Sequencer};
 use crate::security::access::ReadAccess;
 use crate::server::Frontend;
@@ -126,6 +128,11 @@ impl Subscription {
             _joined_inputs_hold: (collections.len() > 1).then(|| frontend.reads.hold_joined_inputs(collections)),
             pending_acknowledgment: plan.with_progress.then(|| (frontend.reads.clone(), read_timestamp)),
         })
+    }
+
+    /// Fails with 72000 if the archive of an input passes to a build with other rows within `times`.
+    pub async fn check_archives(&mut self, frontend: &Frontend, times: Range<Timestamp>) -> SqlResult<()> {
+        archive_check::check_single_build(frontend, &self.catalog, self.evaluation.get_sources(), times).await
     }
 
     /// Returns whether the subscription has reached its `UP TO` time.

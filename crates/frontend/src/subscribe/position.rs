@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidemark_catalog::Catalog;
 use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
-use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_runtime::DeploymentIdentity;
 use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{Lineage, Pace};
@@ -78,18 +78,26 @@ pub fn check_resume_time(
     Ok(())
 }
 
+/// Returns the time of the first upgrade after `timestamp`, also in the history that a restore has brought.
+pub fn find_upgrade_after(timestamp: Timestamp, lineage: &Lineage, catalog: &Catalog) -> Option<Timestamp> {
+    lineage.find_upgrade_after(timestamp).into_iter().chain(catalog.find_restored_upgrade_after(timestamp)).min()
+}
+
+/// Returns whether `id` is a materialized view that retains history.
+pub(super) fn is_archived_view(id: CollectionId, catalog: &Catalog) -> bool {
+    catalog.get_item(id).is_some_and(|item| item.as_table().is_none() && item.get_retain_history_ms() > 0)
+}
+
 /// Fails with 72000 if a subscription to `relation` from `as_of` would continue the rows that an earlier build has
-/// archived with the changes that this one computes.
+/// archived with the changes of the build that started at `upgraded_at`.
 pub fn check_archived_views(
     relation: &RelationExpr,
     as_of: Timestamp,
     up_to: Option<Timestamp>,
-    lineage: &Lineage,
+    upgraded_at: Timestamp,
     catalog: &Catalog,
 ) -> SqlResult<()> {
-    let Some(upgraded_at) = lineage.find_upgrade_after(as_of) else { return Ok(()) };
-    let mut inputs = relation.list_collections().into_iter().filter_map(|id| catalog.get_item(id));
-    let reads_archived_view = inputs.any(|item| item.as_table().is_none() && item.get_retain_history_ms() > 0);
+    let reads_archived_view = relation.list_collections().into_iter().any(|id| is_archived_view(id, catalog));
     if !reads_archived_view || up_to.is_some_and(|up_to| up_to <= upgraded_at) {
         return Ok(());
     }

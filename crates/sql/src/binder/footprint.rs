@@ -37,6 +37,8 @@ pub(super) struct CatalogReader<'a> {
     privileges: RefCell<RequiredPrivileges>,
     /// The names that precede a found item in the search path.
     skipped_names: RefCell<BTreeSet<QualifiedName>>,
+    /// The names that follow a found item in the search path, each with the schema of that item.
+    hidden_names: RefCell<BTreeSet<(QualifiedName, String)>>,
     /// While DDL is bound, the facts that its commit must check.
     conditions: RefCell<Option<BTreeSet<CatalogCondition>>>,
     /// Inside a stored definition, the relations that take precedence over the search path.
@@ -51,6 +53,7 @@ impl<'a> CatalogReader<'a> {
             names: RefCell::new(Some(BTreeSet::new())),
             privileges: RefCell::default(),
             skipped_names: RefCell::default(),
+            hidden_names: RefCell::default(),
             conditions: RefCell::default(),
             inputs: &[],
         }
@@ -152,10 +155,16 @@ impl<'a> CatalogReader<'a> {
     /// The result depends only on the context and on `found`, so it holds wherever the footprint does.
     fn record_skipped_names(&self, name: &ObjectName, found: Relation<'_>) {
         if let (None, Relation::Item(item)) = (&name.schema, found) {
-            let schemas = self.context.list_schema_names().take_while(|schema| *schema != item.name.schema);
-            let names = schemas.map(|schema| QualifiedName { schema: schema.to_owned(), item: name.name.clone() });
-            self.skipped_names.borrow_mut().extend(names);
+            let schemas = self.context.list_schema_names();
+            let mut names = schemas.map(|schema| QualifiedName { schema: schema.to_owned(), item: name.name.clone() });
+            self.skipped_names.borrow_mut().extend(names.by_ref().take_while(|name| *name != item.name));
+            let hidden_names = names.filter(|name| *name != item.name).map(|name| (name, item.name.schema.clone()));
+            self.hidden_names.borrow_mut().extend(hidden_names);
         }
+    }
+
+    pub(super) fn list_hidden_names(&self) -> BTreeSet<(QualifiedName, String)> {
+        self.hidden_names.borrow().clone()
     }
 
     pub(super) fn list_skipped_names(&self) -> BTreeSet<QualifiedName> {

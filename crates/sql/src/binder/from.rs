@@ -219,6 +219,8 @@ impl Binder<'_> {
             self.mark_nullable(right_ids);
         }
         if let Some(alias) = &join.alias {
+            // A column that is added to the left input shifts the aliases of the right one.
+            scope.columns.iter().take(alias.columns.len()).for_each(|column| self.stored.record_column_use(column.id));
             scope = Scope::new_derived(scope.columns, Some(alias))?;
         }
         Ok((build_join(join.operator, left, right, condition)?, scope))
@@ -247,7 +249,6 @@ impl Binder<'_> {
                 Ok((condition, scope))
             }
             JoinCondition::Natural => {
-                self.stored.record_natural_join();
                 let shared =
                     left.columns.iter().filter(|column| right.columns.iter().any(|other| other.name == column.name));
                 let names: Vec<_> = shared.map(|column| column.name.clone()).collect();

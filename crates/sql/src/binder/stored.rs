@@ -83,11 +83,6 @@ impl StoredState {
         }
     }
 
-    /// Records that the statement has a `NATURAL JOIN`.
-    pub fn record_natural_join(&mut self) {
-        self.used_definitions.has_natural_join = true;
-    }
-
     /// Returns whether the statement has the relations of a driver's lookup of types, which no DDL changes. One that
     /// covers range types also reads the fields of composite types, of which there are none.
     fn is_type_lookup(&self) -> bool {
@@ -145,7 +140,14 @@ impl Binder<'_> {
         let reads_schemas = used.reads_schemas || self.stored.has_schema_oid;
         let searched_schemas =
             self.context.list_schema_names().filter(|_| self.reads_search_path).map(str::to_owned).collect();
-        UsedDefinitions { skipped_names: self.catalog.list_skipped_names(), searched_schemas, reads_schemas, ..used }
+        UsedDefinitions {
+            skipped_names: self.catalog.list_skipped_names(),
+            hidden_names: self.catalog.list_hidden_names(),
+            user: self.context.user.name.clone(),
+            searched_schemas,
+            reads_schemas,
+            ..used
+        }
     }
 
     /// Returns the scope of an item or a system `relation`. Unqualified names cannot refer to its added columns.

@@ -88,7 +88,8 @@ async fn copy_snapshot(
     let mut snapshot = snapshot.context("no majority of the coordinators answered")?;
     snapshot.catalog.check_no_restore()?;
 
-    let mut manifest = Manifest::new(snapshot.timestamp);
+    let upgrades = node.control.watch_lineage().borrow().list_upgrades().to_vec();
+    let mut manifest = Manifest::new(snapshot.timestamp, upgrades);
     let mut catalog_file = RecordWriter::create(directory.join(CATALOG_FILE))?;
     catalog_file.write_record(&snapshot.catalog)?;
     manifest.files.insert(CATALOG_FILE.into(), catalog_file.finish()?);

@@ -69,14 +69,17 @@ pub struct Manifest {
     pub timestamp: Timestamp,
     /// The number of rows of all tables.
     pub row_count: u64,
+    /// The times of the deployment's upgrades to another results version.
+    #[serde(default)]
+    pub upgrades: Vec<Timestamp>,
     /// Every other file of the backup, by name.
     pub files: BTreeMap<String, FileSummary>,
 }
 
 impl Manifest {
     /// Describes a backup without files.
-    pub fn new(timestamp: Timestamp) -> Self {
-        Self { format_version: FORMAT_VERSION, timestamp, row_count: 0, files: BTreeMap::new() }
+    pub fn new(timestamp: Timestamp, upgrades: Vec<Timestamp>) -> Self {
+        Self { format_version: FORMAT_VERSION, timestamp, row_count: 0, upgrades, files: BTreeMap::new() }
     }
 
     /// Lists the files of `directory` that are not listed yet.

@@ -54,6 +54,7 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
         return Ok(());
     }
     catalog.apply_all(&tidemark_sql::list_upgrade_operations(&catalog), timestamp)?;
+    catalog.record_restored_upgrades(manifest.upgrades.iter().copied());
     let (network, control) = &options.target.connect().await?;
     let start = CatalogOp::Restore { backup_timestamp: timestamp, step: catalog.build_restore_start() };
     // A deployment that will refuse the restore must keep its timeline.

@@ -10,6 +10,7 @@ mod format_2;
 mod permissions;
 mod recovery;
 mod restore;
+mod restored_upgrades;
 mod upgrade;
 mod view_inputs;
 

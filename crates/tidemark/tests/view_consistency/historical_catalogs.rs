@@ -25,9 +25,12 @@ async fn a_wildcard_has_the_columns_of_its_timestamp() {
     assert_eq!(client.query(&query, &[]).await.unwrap_err().code().unwrap().code(), "72000");
 
     let times = format!("AS OF {before} UP TO {}", after + 1);
-    let changes = [format!("{before}|1|4|north"), format!("{after}|1|5|north")];
-    assert_eq!(query_rows(&client, &format!("SUBSCRIBE ({join}) {times}")).await, changes);
-    assert_eq!(query_rows(&client, &format!("SUBSCRIBE ({join}) WITH (SNAPSHOT = false) {times}")).await, changes[1..]);
+    let earlier_times = format!("SUBSCRIBE ({join}) AS OF {before} UP TO {after}");
+    assert_eq!(query_rows(&client, &earlier_times).await, [format!("{before}|1|4|north")]);
+    // The join has no row at `after`, so the earlier plan must not pass that time.
+    for options in ["", "WITH (SNAPSHOT = false)"] {
+        assert_eq!(query_error(&client, &format!("SUBSCRIBE ({join}) {options} {times}")).await.0, "72000");
+    }
     let widened = format!("SUBSCRIBE (SELECT * FROM crates, bays) WITH (SNAPSHOT = false) {times}");
     assert_eq!(query_rows(&client, &widened).await, [format!("{after}|1|5|south|NULL|north")]);
 }

@@ -1,5 +1,6 @@
 //! Every way to read a materialized view gives the same rows or the same error.
 
+mod changed_meanings;
 mod changed_plans;
 #[path = "../common/mod.rs"]
 mod common;

@@ -1,0 +1,74 @@
+//! Detects that the archive of a view passes from one build to another before the recorded time of an upgrade.
+//!
+//! The new build continues an archive from its end, which is seconds before the upgrade, or earlier if the view was behind.
+//! No node records that time. If the builds differ in a row, the archive has a new snapshot there. The first snapshot of a
+//! subscription and the later changes then do not sum to the rows at its last time.
+
+use std::ops::Range;
+
+use tidemark_catalog::Catalog;
+use tidemark_dataflow::Source;
+use tidemark_protocol::stream::StreamStart;
+use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
+
+use super::input::InputStream;
+use super::position::is_archived_view;
+use crate::server::Frontend;
+
+/// Fails with 72000 if two builds have computed different rows of an archived view among `sources` within `times`.
+pub(super) async fn check_single_build(
+    frontend: &Frontend,
+    catalog: &Catalog,
+    sources: &[Source],
+    times: Range<Timestamp>,
+) -> SqlResult<()> {
+    for source in sources.iter().filter(|source| is_archived_view(source.collection, catalog)) {
+        let expected = sum_updates(frontend, catalog, source, times.end - 1..times.end).await?;
+        if sum_updates(frontend, catalog, source, times.clone()).await? != expected {
+            let (view, Range { start, end }) = (&catalog.require_item(source.collection)?.name, times);
+            let message = format!("an upgrade has changed the rows of {view} between the timestamps {start} and {end}");
+            return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message)
+                .with_hint(format!("Subscribe UP TO an earlier time, or with a snapshot AS OF {}.", end - 1)));
+        }
+    }
+    Ok(())
+}
+
+/// Returns the checksum of the snapshot of `source` at the first of `times`, and of its changes at the others.
+async fn sum_updates(
+    frontend: &Frontend,
+    catalog: &Catalog,
+    source: &Source,
+    times: Range<Timestamp>,
+) -> SqlResult<u64> {
+    let (sources, start) = (std::slice::from_ref(source), StreamStart::Snapshot { as_of: times.start });
+    let mut stream = InputStream::open(frontend, catalog, sources, start, frontend.config.max_result_bytes)?;
+    let (mut checksum, mut upper) = (0_u64, times.start);
+    while upper < times.end {
+        let advance = stream.receive_advance().await.map_err(|error| error.to_sql_error(catalog))?;
+        let batches = advance.updates.into_iter().map(|update| update.batch);
+        let batches = batches.filter(|batch| batch.timestamp < times.end).collect();
+        (checksum, upper) = (checksum.wrapping_add(compute_checksum(batches).await), advance.upper);
+    }
+    Ok(checksum)
+}
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use tidemark_repr::{Diff, UpdateBatch, work};
+use tidemark_runtime::pool::{self, Priority};
+async fn compute_checksum(batches: Vec<UpdateBatch>) -> u64 {
+    fn hash_update(value: impl Hash, diff: Diff) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        value.hash(&mut hasher);
+        hasher.finish().wrapping_mul(diff as u64)
+    }
+    let sum_hashes = move || {
+        let hashes = batches.iter().flat_map(|batch| {
+            work::charge_rows(batch.rows.len());
+            let rows = batch.rows.iter().map(|(row, diff)| hash_update(row.as_bytes(), diff));
+            rows.chain(batch.errors.iter().map(|(error, diff)| hash_update(error, *diff)))
+        });
+        hashes.fold(0, u64::wrapping_add)
+    };
+    pool::run_job(Priority::Background, sum_hashes).await
+}
