@@ -19,6 +19,9 @@ use crate::state::{KeyTable, OrderedMultiset, SlotIndex, SortEntry, SortEntryPac
 /// Adding a row to a tier, which is an ordered tree, costs about this many hash operators.
 const TIER_COST_FACTOR: usize = 4;
 
+/// Fewer bytes of changes are consolidated only when their step ends, which spares ordinary steps a second pass.
+const MIN_CONSOLIDATED_BYTES: usize = 256 << 10;
+
 const SELECTED: usize = 1;
 const REST: usize = 2;
 
@@ -112,6 +115,8 @@ pub(crate) struct TopK {
     /// Retractions that arrived before their insertions.
     early_retractions: HashMap<Row, Diff>,
     changes: RowBatchBuilder,
+    /// The size of `changes` after their last consolidation in this step.
+    consolidated_bytes: usize,
 }
 
 impl TopK {
@@ -131,7 +136,19 @@ impl TopK {
             entry_packer: SortEntryPacker::new(order),
             early_retractions: HashMap::default(),
             changes: RowBatchBuilder::new(),
+            consolidated_bytes: 0,
         })
+    }
+
+    /// Consolidates the changes whenever they have doubled. Each input row can displace a selected one, so those of a
+    /// snapshot would otherwise be twice as large as the state.
+    fn consolidate_large_changes(&mut self) {
+        if self.changes.get_byte_size() >= MIN_CONSOLIDATED_BYTES.max(2 * self.consolidated_bytes) {
+            for (row, diff) in &take_consolidated(&mut self.changes) {
+                self.changes.push(row, diff);
+            }
+            self.consolidated_bytes = self.changes.get_byte_size();
+        }
     }
 
     /// Returns the part of the positive `diff` that no early retraction cancels.
@@ -180,6 +197,7 @@ impl KeyedOperator for TopK {
             diff = self.cancel_early_retractions(row, diff);
         }
         let entry = &SortEntry::new(self.entry_packer.pack_entry(row));
+        let previous_change_count = self.changes.len();
         let mut group = Group {
             tiers: groups.get_value(slot_index),
             capacities: self.capacities,
@@ -194,6 +212,10 @@ impl KeyedOperator for TopK {
         if group.is_empty() {
             groups.remove_entry(slot_index);
         }
+        // Only an update that displaces a row has several changes.
+        if self.changes.len() > previous_change_count + 1 {
+            self.consolidate_large_changes();
+        }
         Ok(())
     }
 
@@ -203,6 +225,7 @@ impl KeyedOperator for TopK {
                 output.emit_row(row, diff)?;
             }
         }
+        self.consolidated_bytes = 0;
         self.early_retractions.shrink_to_fit();
         Ok(())
     }

@@ -4,7 +4,7 @@ use tidemark_dataflow::{Dataflow, Limits, evaluate_operator_with_limits};
 use tidemark_expr::ScalarExpr::{self, Column};
 use tidemark_expr::{ContextValue, JoinKind, RelationExpr, TableFunction};
 use tidemark_repr::work::{QUOTA, ROW_WORK, measure_work, try_within_quota};
-use tidemark_repr::{Datum, Row, RowBatch, SqlState, TimeZone};
+use tidemark_repr::{Datum, Row, RowBatch, SqlState, TimeZone, UpdateBatch};
 
 use crate::harness::{KEY, VALUE};
 use crate::plans::*;
@@ -43,6 +43,24 @@ fn the_memory_limit_bounds_output_and_state() {
         let error = Dataflow::new(&plan).unwrap().with_limits(limits).step(1).unwrap_err();
         assert_eq!(error.state, SqlState::OUT_OF_MEMORY);
     }
+}
+
+#[test]
+fn the_snapshot_of_a_top_k_needs_little_more_memory_than_its_state() {
+    // Each row displaces the selected one of its group.
+    let plan = create_top_k(get_table(0), &[0], create_order(1, true, false), None, Some(1));
+    let label = "x".repeat(500);
+    let build_row = |value| Row::pack([Datum::Int(value % 10), Datum::Int(value), Datum::Null, Datum::Text(&label)]);
+    let snapshot = UpdateBatch::new(1, (0..20_000).map(|value| (build_row(value), 1)).collect());
+    let compute_snapshot = |memory_limit_bytes| {
+        let mut dataflow = Dataflow::new(&plan).unwrap().with_limits(Limits { memory_limit_bytes });
+        dataflow.push(0, &snapshot).unwrap();
+        let expected_rows: RowBatch = (19_990..20_000).map(|value| (build_row(value), 1)).collect();
+        assert_eq!(dataflow.step(1).unwrap().rows.consolidate(), expected_rows.consolidate());
+        dataflow.get_state_bytes()
+    };
+    let state_bytes = compute_snapshot(usize::MAX);
+    compute_snapshot(state_bytes + state_bytes / 5);
 }
 
 #[test]
