@@ -1,11 +1,20 @@
 # C97: placement ignores the memory limit of a worker
 
-**Open. Found by** a tester of the fixes of C82 and K31.
+**Found by** a tester of the fixes of C82 and K31.
 
-**How it shows.** After a short outage, a view stays stopped on a full worker beside an empty one. With large views it moves, but its stopped replica keeps the first worker unready.
+**How it showed.** After a short outage, a view stayed stopped on a full worker beside an empty one. A large view moved, but its stopped replica kept the first worker unready.
 
-**Cause,** by reading. A stopped replica is no reason to move in `view_placement.rs`, and `place_range` removes a surplus replica only if all have caught up or all have stopped.
+**Cause.** The leader knew neither the free memory of a worker nor why a replica had stopped. `place_range` removed a surplus replica only if all had caught up or all had stopped.
 
-**Tried.** Nothing yet.
+**Fix.** Workers report both. A replica that has stopped at the total limit is removed if it is surplus, and otherwise moves to the worker with the most
+free memory. Rebalancing needs twice a range's size free at the target, and a replacement prefers a worker where it fits.
 
-**Test.** An expected failure in `tests/known_issues`: `stopped_view_ignores_empty_worker.py`.
+The size of a view whose build failed is unknown, so the leader remembers for 5 minutes the most memory that was too little. The next worker must have more.
+Comparing only the present free bytes was rejected: they change whenever a stage of another stopped view retries, and each move resets the rebuild's backoff.
+
+**Not done.** No running view moves to make room, so a view stays stopped if the free memory is spread over several workers. With only a lower bound of its
+size, a view that fits nowhere would empty its worker.
+
+**Cost.** `Report::Loads` has two new fields. A view that fits nowhere is built once more on each worker with more free memory.
+
+**Tests.** `coordinator/src/tests/worker_memory.rs`, and `a_stopped_view_moves_to_a_worker_with_free_memory` in `resource_limits`.

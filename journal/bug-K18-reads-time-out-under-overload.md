@@ -10,4 +10,4 @@
 There were 27 rebuilds, and no view lagged 20 s after the driver had ended. During the load 97 % of the dashboards still failed: pacing ignores lagging
 views, so nothing slows the writers. The case on many machines was not repeated.
 
-**Test.** None: no script shows it on one machine.
+**Test.** An expected failure in `tests/known_issues`: `overload_does_not_slow_writers.py`, with one view.

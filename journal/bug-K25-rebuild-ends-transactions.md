@@ -18,6 +18,7 @@ times, and a retry serves them sooner.
 scans a file. `HoldKind` has a new variant, and a transaction older than 0.5 s is listed twice in reports and compactions.
 
 **Limit that remains.** A view starts none of the snapshots that were requested together after 10 s. Those transactions still get 72000.
+`rebuild_ends_queued_transactions.py` in `tests/known_issues` shows that.
 
 **Tests.** In `operations/held_times.rs`: `a_transaction_within_the_default_history_survives_the_loss_of_the_only_replica`,
 `rebuilt_views_compute_the_time_of_a_transaction_that_precedes_all_history` and `an_idle_transaction_delays_a_drain_only_until_the_timeout`.

@@ -41,9 +41,10 @@ pub struct Config {
     #[arg(long, default_value_t = 8 << 30)]
     pub view_memory_limit_bytes: usize,
     /// The rows and operator state of all views of this worker. Past it the largest view stops and is retried later.
-    /// The default is 80% of the machine's memory or of the cgroup's limit, less 256 MiB, and at least half.
-    #[arg(long, default_value_t = select_total_view_memory_limit())]
-    pub total_view_memory_limit_bytes: usize,
+    /// The default is 80% of the machine's memory or of the cgroup's limit, less 256 MiB, and at least half. It
+    /// applies only while little of that memory is available.
+    #[arg(long)]
+    pub total_view_memory_limit_bytes: Option<usize>,
     /// The bytes of rows and indexes that a serving worker holds. While its ranges move, it can need three times as much.
     #[arg(long, default_value_t = 4 << 30)]
     pub copy_bytes: usize,
@@ -103,12 +104,6 @@ fn select_snapshot_thread_count() -> usize {
         ..4 => 0,
         core_count => (core_count - 2).min(4),
     }
-}
-
-/// Leaves a fifth plus 256 MiB, but at most half, to history, snapshots, scans and the allocator.
-fn select_total_view_memory_limit() -> usize {
-    tidemark_runtime::memory_limit::read_memory_limit_bytes()
-        .map_or(usize::MAX, |limit_bytes| (limit_bytes / 5 * 4).saturating_sub(256 << 20).max(limit_bytes / 2))
 }
 
 /// Runs a compute worker until its connection to the coordinators is closed for good.

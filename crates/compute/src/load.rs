@@ -37,6 +37,7 @@ pub(crate) fn find_routed_key(mfp: &Mfp) -> Option<RoutedKey> {
 #[derive(Default)]
 pub(crate) struct LoadMeter {
     statistics: ViewStatistics,
+    exceeds_total_limit: bool,
     /// The CPU time and the upper at the previous sample, if the partition was hydrated then.
     previous_sample: Option<(Duration, Timestamp)>,
     millicore_samples: VecDeque<u32>,
@@ -68,6 +69,12 @@ impl LoadMeter {
     pub fn record_state(&mut self, state_bytes: usize, error: Option<&SqlError>) {
         self.statistics.state_bytes = state_bytes as u64;
         self.statistics.error = error.map(|error| error.message.clone());
+        self.exceeds_total_limit = false;
+    }
+
+    /// Records that the error of the last [`LoadMeter::record_state`] is that of the worker's total memory limit.
+    pub fn mark_total_limit_exceeded(&mut self) {
+        self.exceeds_total_limit = true;
     }
 
     /// Returns the size that [`LoadMeter::record_state`] has set.
@@ -98,6 +105,7 @@ impl LoadMeter {
             partition,
             millicores: (samples.len() == SAMPLE_COUNT).then(|| samples[SAMPLE_COUNT / 2]),
             hot_keys: self.take_hot_keys(),
+            exceeds_total_limit: self.exceeds_total_limit,
             statistics: ViewStatistics { cpu_us: cpu_time.as_micros() as u64, ..self.statistics.clone() },
         }
     }

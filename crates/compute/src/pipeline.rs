@@ -89,6 +89,12 @@ impl Pipeline {
         Self::open_with_budget(view, as_of, &view.worker.replay_snapshots)
     }
 
+    /// Like [`Pipeline::open_replay`] for the snapshot of a transaction. Unlike history, that can fail without a loss.
+    pub fn open_for_transaction(view: &View, as_of: Timestamp) -> SqlResult<Self> {
+        let pipeline = Self::open_replay(view, as_of)?;
+        Ok(Self { has_total_limit: !pipeline.is_copy, ..pipeline })
+    }
+
     fn open_with_budget(view: &View, as_of: Timestamp, budget: &SnapshotBudget) -> SqlResult<Self> {
         let plan = view.build_plan()?;
         let limits = Limits { memory_limit_bytes: view.worker.config.view_memory_limit_bytes };
@@ -171,8 +177,9 @@ impl Pipeline {
         let worker = self.worker.clone();
         let _admission = worker.hydration_queue.wait_for_admission(input_bytes).await;
         let parallel_slot = store.and_then(|_| worker.hydration_queue.try_acquire_parallel_slot(input_bytes));
-        let free_bytes = if self.has_total_limit { worker.view_memory.get_free_bytes() } else { usize::MAX };
-        let snapshot_limits = Limits { memory_limit_bytes: self.limits.memory_limit_bytes.min(free_bytes) };
+        let grant = self.has_total_limit.then(|| worker.view_memory.grant_snapshot());
+        let granted_bytes = grant.as_ref().map_or(usize::MAX, |grant| grant.limit_bytes);
+        let snapshot_limits = Limits { memory_limit_bytes: self.limits.memory_limit_bytes.min(granted_bytes) };
         self.dataflow.set_limits(snapshot_limits.clone());
         let rest = match store {
             Some(store) if parallel_slot.is_some() => {
@@ -188,7 +195,8 @@ impl Pipeline {
             }
         };
         let rest = rest.map_err(|error| {
-            let exceeds_total = error.state == SqlState::OUT_OF_MEMORY && free_bytes < self.limits.memory_limit_bytes;
+            let exceeds_total =
+                error.state == SqlState::OUT_OF_MEMORY && granted_bytes < self.limits.memory_limit_bytes;
             if exceeds_total { worker.view_memory.build_error() } else { error }
         })?;
         self.dataflow.set_limits(self.limits.clone());

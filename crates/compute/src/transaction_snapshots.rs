@@ -42,7 +42,7 @@ pub(crate) async fn serve_snapshot_requests(view: Arc<View>, requests: Arc<Snaps
 }
 
 async fn compute_snapshot(view: &View, timestamp: Timestamp) -> Result<(), Interruption> {
-    let mut pipeline = Pipeline::open_replay(view, timestamp).map_err(Interruption::SnapshotFailed)?;
+    let mut pipeline = Pipeline::open_for_transaction(view, timestamp).map_err(Interruption::SnapshotFailed)?;
     // An input may need a slot to answer.
     let mut advance = pipeline.receive_advance().await.map_err(Interruption::Input)?;
     let _slot = view.worker.restoration_slots.acquire().await;

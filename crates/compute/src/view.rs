@@ -31,7 +31,7 @@ use crate::hydration::append_batch;
 use crate::load::LoadMeter;
 use crate::pipeline::{Pipeline, PipelineError};
 use crate::transaction_snapshots::serve_snapshot_requests;
-use crate::view_memory::Registration;
+use crate::view_memory::{Registration, Usage};
 use crate::worker::Worker;
 
 /// The delays before a view that exceeded a limit is rebuilt.
@@ -235,8 +235,10 @@ impl View {
             metrics::counter!("tidemark_view_rebuilds_total").increment(1);
             let is_too_large =
                 matches!(&error, PipelineError::Evaluation(cause) if cause.state == SqlState::OUT_OF_MEMORY);
-            let config = &self.worker.config;
-            let limit_bytes = config.view_memory_limit_bytes.min(config.total_view_memory_limit_bytes);
+            let memory = &self.worker.view_memory;
+            let exceeds_total_limit =
+                matches!(&error, PipelineError::Evaluation(cause) if *cause == memory.build_error());
+            let limit_bytes = self.worker.config.view_memory_limit_bytes.min(memory.get_limit_bytes());
             let required_bytes = if is_too_large { limit_bytes } else { 0 };
             let (delay, failure) = match error {
                 PipelineError::Input(StreamError::Compacted { since, .. }) => {
@@ -263,7 +265,11 @@ impl View {
             };
             if let Some(failure) = &failure {
                 self.worker.host.record_failure(self.get_partition_id(), failure);
-                self.meter.lock().record_state(required_bytes, Some(failure));
+                let mut meter = self.meter.lock();
+                meter.record_state(required_bytes, Some(failure));
+                if exceeds_total_limit {
+                    meter.mark_total_limit_exceeded();
+                }
             }
             self.report_hydrating(self.select_as_of(min_as_of));
             if failure.is_some() {
@@ -361,9 +367,19 @@ impl View {
     fn register_memory(self: &Arc<Self>, partition: &HostedPartition) -> SqlResult<Registration<'_>> {
         let (view, store) = (self.clone(), partition.get_store().clone());
         self.worker.view_memory.register_view(self.partition, move || match view.partition.is_copy() {
-            true => 0,
-            false => store.get_stats().live_bytes + view.meter.lock().get_state_bytes(),
+            true => Usage::default(),
+            false => {
+                let byte_count = store.get_stats().live_bytes + view.meter.lock().get_state_bytes();
+                Usage { is_pending: view.is_pending(), byte_count }
+            }
         })
+    }
+
+    /// Returns whether the partition's generation has not taken over yet, and no archive needs its changes.
+    fn is_pending(&self) -> bool {
+        let metadata = self.worker.control.get_metadata();
+        metadata.get_generation(self.partition).is_some_and(|generation| generation.valid_from.is_none())
+            && metadata.catalog.get_item(self.item.id).is_some_and(|item| item.get_retain_history_ms() == 0)
     }
 
     fn apply_advance(

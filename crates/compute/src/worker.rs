@@ -11,6 +11,7 @@ use tidemark_dataplane::PartitionHost;
 use tidemark_protocol::control::Report;
 use tidemark_repr::PartitionId;
 use tidemark_runtime::pool::{self, Task};
+use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tidemark_timeline::WorkerFrontiers;
 use tokio::sync::{Semaphore, watch};
 
@@ -86,7 +87,8 @@ impl Placements {
         let statuses: BTreeMap<_, _> = statuses.collect();
         let views = self.running_views.iter().filter(|(id, _)| !id.is_copy());
         let loads = views.map(|(id, running)| running.view.sample_load(statuses.get(id))).collect();
-        self.worker.control.send_report(Report::Loads(loads));
+        let free_bytes = self.worker.view_memory.get_free_bytes() as u64;
+        self.worker.control.send_report(Report::Loads { loads, free_bytes });
     }
 
     fn start_view(&mut self, id: PartitionId, metadata: &Metadata, frontiers: &mut WorkerFrontiers) {
@@ -144,6 +146,9 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
     metadata_watch.mark_changed();
     let mut sample_timer = tokio::time::interval(SAMPLE_INTERVAL);
     sample_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut memory_timer = tokio::time::interval(MAINTENANCE_INTERVAL);
+    memory_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut is_near_limit = false;
     loop {
         tokio::select! {
             biased;
@@ -155,8 +160,10 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
             }
             _ = sample_timer.tick() => {
                 worker.view_memory.enforce_limit();
+                is_near_limit = worker.view_memory.get_free_bytes() < worker.view_memory.get_limit_bytes() / 2;
                 placements.report_loads();
             }
+            _ = memory_timer.tick(), if is_near_limit => worker.view_memory.enforce_limit(),
             changed = published_watch.changed() => {
                 changed.context("the feed of published timestamps has ended")?;
                 let pace = control.get_pace();

@@ -157,7 +157,9 @@ impl Leader {
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
             (Report::Lookups(demands), Some(_)) => self.copies.record_demands(node, demands),
             (Report::CopyCapacity(capacity_bytes), Some(_)) => self.copies.record_capacity(node, capacity_bytes),
-            (Report::Loads(loads), Some(_)) => self.loads.record_loads(node, loads),
+            (Report::Loads { loads, free_bytes }, Some(_)) => {
+                self.loads.record_loads(node, loads, free_bytes, self.active_ms)
+            }
             (Report::Upper(upper), Some(_)) => self.frontiers.record_upper(node, upper),
             (Report::Holds(summary), Some(_)) => {
                 self.history.record_holds(node, summary, self.last_cut, self.active_ms)

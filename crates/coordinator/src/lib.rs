@@ -33,6 +33,7 @@ mod term;
 mod tests;
 mod view_placement;
 mod witnesses;
+mod worker_memory;
 
 use std::path::PathBuf;
 use std::sync::Arc;

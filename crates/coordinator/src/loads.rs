@@ -7,6 +7,8 @@ use tidemark_expr::RouteId;
 use tidemark_protocol::load::{PartitionLoad, ViewStatistics};
 use tidemark_repr::{CollectionId, NodeId, PartitionId};
 
+use crate::worker_memory::WorkerMemory;
+
 /// The weight of each report in the sustained load. Workers report the start of a burst up to a second apart, which
 /// must not look like an uneven load.
 const REPORT_WEIGHT: f64 = 1.0 / 16.0;
@@ -60,12 +62,16 @@ impl ReplicaLoad {
 
 /// A new leader starts without any, and has all within a second.
 #[derive(Default)]
-pub(crate) struct ViewLoads(BTreeMap<NodeId, BTreeMap<PartitionId, ReplicaLoad>>);
+pub(crate) struct ViewLoads {
+    replicas: BTreeMap<NodeId, BTreeMap<PartitionId, ReplicaLoad>>,
+    pub memory: WorkerMemory,
+}
 
 impl ViewLoads {
     /// Replaces the measurements of `node`.
-    pub(crate) fn record_loads(&mut self, node: NodeId, loads: Vec<PartitionLoad>) {
-        let previous = self.0.remove(&node).unwrap_or_default();
+    pub(crate) fn record_loads(&mut self, node: NodeId, loads: Vec<PartitionLoad>, free_bytes: u64, now_ms: u64) {
+        self.memory.record_loads(node, &loads, free_bytes, now_ms);
+        let previous = self.replicas.remove(&node).unwrap_or_default();
         let update_replica = |latest: PartitionLoad| {
             let average = previous.get(&latest.partition).and_then(|replica| replica.sustained_millicores);
             let update_average =
@@ -73,15 +79,21 @@ impl ViewLoads {
             let sustained_millicores = latest.millicores.map(f64::from).map(update_average);
             (latest.partition, ReplicaLoad { latest, sustained_millicores })
         };
-        self.0.insert(node, loads.into_iter().map(update_replica).collect());
+        self.replicas.insert(node, loads.into_iter().map(update_replica).collect());
     }
 
     pub(crate) fn remove_node(&mut self, node: NodeId) {
-        self.0.remove(&node);
+        self.replicas.remove(&node);
+        self.memory.remove_node(node);
     }
 
     fn list_replicas(&self, partition: PartitionId, nodes: &[NodeId]) -> impl Iterator<Item = &ReplicaLoad> {
-        nodes.iter().filter_map(move |node| self.0.get(node)?.get(&partition))
+        nodes.iter().filter_map(move |node| self.replicas.get(node)?.get(&partition))
+    }
+
+    /// Returns whether `partition` has stopped on `node` because it does not fit beside that worker's other views.
+    pub(crate) fn exceeds_total_limit(&self, partition: PartitionId, node: NodeId) -> bool {
+        self.list_replicas(partition, &[node]).any(|replica| replica.latest.exceeds_total_limit)
     }
 
     /// Lists the hot keys that any replica of `generation` has reported.

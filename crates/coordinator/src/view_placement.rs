@@ -1,7 +1,8 @@
 //! The placement of the hash ranges of views: pure functions from the metadata to the changes that it needs.
 //!
 //! A replica that answers reads is removed only after the remaining ones have caught up and have every held time, so
-//! draining and rebalancing interrupt no read and no transaction.
+//! draining and rebalancing interrupt no read and no transaction. One that has stopped at the total memory limit of its
+//! worker answers none, so it leaves as soon as it is surplus or another worker has more memory for it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,6 +14,7 @@ use tidemark_timeline::Lane;
 
 use crate::loads::{Cost, Period, ViewLoads};
 use crate::placement::{WorkerHealth, choose_worker, is_eligible, is_up, shares_lane};
+use crate::worker_memory::{RangeId, WorkerMemory};
 
 /// The unit of weights and loads. Machines have about 4 GiB per core.
 const UNIT_COST: Cost = Cost { millicores: 1, state_bytes: 4 << 20 };
@@ -24,6 +26,8 @@ const UNEVEN_DIVISOR: usize = 5;
 const MIN_UNEVEN_LOAD: usize = 60;
 /// At least this many ranges move at once to even out one cluster, and up to one for each pair of workers.
 const MIN_CONCURRENT_MOVES: usize = 4;
+/// A running range moves only to a worker with this many times its size free, so that no move fills a worker.
+const MOVE_HEADROOM_FACTOR: u64 = 2;
 
 /// One hash range of one generation of a view. Its partitions, one per stage, have the same workers.
 struct Range<'a> {
@@ -35,6 +39,10 @@ struct Range<'a> {
 }
 
 impl Range<'_> {
+    fn get_id(&self) -> RangeId {
+        (self.item.id, self.generation.id, self.index)
+    }
+
     fn get_replicas(&self) -> &[NodeId] {
         &self.generation.replicas[self.index]
     }
@@ -50,6 +58,10 @@ impl Range<'_> {
 
     fn is_stopped(&self, node: NodeId, health: &impl WorkerHealth) -> bool {
         self.list_partitions().any(|id| health.is_stopped(id, node))
+    }
+
+    fn is_hydrating(&self, node: NodeId, health: &impl WorkerHealth) -> bool {
+        !self.is_stopped(node, health) && self.list_partitions().any(|id| health.find_upper(id, node).is_none())
     }
 
     fn build_change(&self, nodes: Vec<NodeId>) -> MetadataChange {
@@ -111,7 +123,10 @@ struct Placer<'a> {
     /// The number of ranges that a worker has of each generation with several.
     sibling_counts: BTreeMap<(u32, NodeId), usize>,
     /// The workers of the ranges that have been placed, by view, generation and index.
-    new_replicas: BTreeMap<(CollectionId, u32, usize), Vec<NodeId>>,
+    new_replicas: BTreeMap<RangeId, Vec<NodeId>>,
+    memory: &'a WorkerMemory,
+    /// The memory that each worker has left for views, if that is known.
+    free_bytes: BTreeMap<NodeId, u64>,
 }
 
 /// Returns the weight of each range of `generation`. Until it is measured, its ranges share the cost of a predecessor.
@@ -135,6 +150,8 @@ pub(crate) fn place_views(metadata: &Metadata, loads: &ViewLoads, health: &impl 
         range_counts: BTreeMap::new(),
         sibling_counts: BTreeMap::new(),
         new_replicas: BTreeMap::new(),
+        memory: &loads.memory,
+        free_bytes: loads.memory.list_free_bytes(),
     };
     let mut ranges_by_cluster = BTreeMap::<ClusterId, Vec<Range>>::new();
     for item in metadata.catalog.list_items() {
@@ -157,7 +174,7 @@ pub(crate) fn place_views(metadata: &Metadata, loads: &ViewLoads, health: &impl 
     let mut changes = Vec::new();
     for (cluster, ranges) in ranges_by_cluster {
         let Some(cluster) = metadata.catalog.get_cluster(cluster) else { continue };
-        changes.extend(placer.place_cluster(&ranges, &ClusterWorkers::new(metadata, cluster), health));
+        changes.extend(placer.place_cluster(&ranges, &ClusterWorkers::new(metadata, cluster), loads, health));
     }
     changes
 }
@@ -190,6 +207,22 @@ impl Placer<'_> {
         }
     }
 
+    /// Like [`Self::count_replica`], for a replica that `node` has not reported.
+    fn count_new_replica(&mut self, range: &Range, node: NodeId) {
+        self.count_replica(range, node);
+        let required_bytes = self.get_required_bytes(range);
+        self.free_bytes.entry(node).and_modify(|free_bytes| *free_bytes = free_bytes.saturating_sub(required_bytes));
+    }
+
+    fn get_required_bytes(&self, range: &Range) -> u64 {
+        self.memory.get_required_bytes(range.get_id(), range.get_replicas())
+    }
+
+    /// Returns whether `node` is known to have less than `factor` times the size of `range` free.
+    fn lacks_memory(&self, range: &Range, node: NodeId, factor: u64) -> bool {
+        self.free_bytes.get(&node).is_some_and(|free_bytes| free_bytes / factor < self.get_required_bytes(range))
+    }
+
     fn uncount_replica(&mut self, range: &Range, node: NodeId) {
         self.loads.entry(node).and_modify(|load| *load -= range.weight);
         self.range_counts.entry(node).and_modify(|count| *count -= usize::from(range.weight > 0));
@@ -200,21 +233,35 @@ impl Placer<'_> {
         &mut self,
         ranges: &[Range],
         workers: &ClusterWorkers,
+        loads: &ViewLoads,
         health: &impl WorkerHealth,
     ) -> Vec<MetadataChange> {
         let (mut changes, mut is_settled) = (Vec::new(), true);
         for range in ranges {
             let current = range.get_replicas();
-            if current.len() == workers.replica_count
+            let mut relocated = None;
+            if self.memory.has_shortage(range.get_id()) {
+                // Rebalancing must not take the memory for which the range has moved.
+                is_settled &= !current.iter().any(|node| range.is_hydrating(*node, health));
+                let exceeds_limit = |node: &&NodeId| {
+                    range
+                        .list_partitions()
+                        .any(|id| loads.exceeds_total_limit(id, **node) && health.is_stopped(id, **node))
+                };
+                relocated =
+                    current.iter().filter(exceeds_limit).find_map(|node| self.relocate_replica(range, *node, workers));
+            }
+            if relocated.is_none()
+                && current.len() == workers.replica_count
                 && workers.is_satisfied_by(self.metadata, current)
                 && current.iter().all(|node| workers.nodes.contains(node))
             {
                 continue;
             }
             is_settled = false;
-            let replicas = self.place_range(range, workers, health);
+            let replicas = relocated.unwrap_or_else(|| self.place_range(range, workers, health));
             if replicas != current {
-                self.new_replicas.insert((range.item.id, range.generation.id, range.index), replicas.clone());
+                self.new_replicas.insert(range.get_id(), replicas.clone());
                 changes.push(range.build_change(replicas));
             }
         }
@@ -225,6 +272,24 @@ impl Placer<'_> {
         let mut movable: Vec<_> =
             ranges.iter().rev().filter(|range| range.weight > 0 && range.generation.valid_from.is_some()).collect();
         workers.list_groups(self.metadata).iter().flat_map(|group| self.rebalance_ranges(&mut movable, group)).collect()
+    }
+
+    /// Returns the replicas of `range` without the one on `source`, if that is surplus or another worker may fit it.
+    fn relocate_replica(&mut self, range: &Range, source: NodeId, workers: &ClusterWorkers) -> Option<Vec<NodeId>> {
+        let mut replicas: Vec<_> = range.get_replicas().iter().copied().filter(|node| *node != source).collect();
+        let kept: Vec<_> = replicas.iter().copied().filter(|node| workers.nodes.contains(node)).collect();
+        if !workers.is_satisfied_by(self.metadata, &kept) {
+            let candidates = workers.nodes.iter().filter(|node| {
+                !range.get_replicas().contains(node)
+                    && !self.lacks_memory(range, **node, 1)
+                    && workers.is_satisfied_by(self.metadata, &[&kept[..], &[**node]].concat())
+            });
+            let (_, target) = candidates.filter_map(|node| Some((*self.free_bytes.get(node)?, *node))).max()?;
+            self.count_new_replica(range, target);
+            replicas.push(target);
+        }
+        self.uncount_replica(range, source);
+        Some(replicas)
     }
 
     fn place_range(&mut self, range: &Range, workers: &ClusterWorkers, health: &impl WorkerHealth) -> Vec<NodeId> {
@@ -238,10 +303,10 @@ impl Placer<'_> {
                 let is_remote = !input_nodes.contains(&node);
                 let load = self.get_load(node) + self.outgoing_loads.get(&node).copied().unwrap_or(0);
                 let load = load + usize::from(is_remote) * range.weight.max(load / UNEVEN_DIVISOR);
-                (self.count_siblings(range, node), load, is_remote)
+                (self.lacks_memory(range, node, 1), self.count_siblings(range, node), load, is_remote)
             };
             let Some(node) = choose_worker(metadata, &workers.nodes, &kept, rank_node) else { return current.to_vec() };
-            self.count_replica(range, node);
+            self.count_new_replica(range, node);
             kept.push(node);
         }
         // A view that has stopped everywhere never catches up, and no replica of it has anything to hand over.
@@ -274,7 +339,7 @@ impl Placer<'_> {
             last_pair = Some((source, target));
             let range = movable.remove(position);
             self.uncount_replica(range, source);
-            self.count_replica(range, target);
+            self.count_new_replica(range, target);
             changes.push(range.build_change([range.get_replicas(), &[target]].concat()));
         }
         changes
@@ -287,6 +352,7 @@ impl Placer<'_> {
             let count_siblings = |node: &NodeId| self.count_siblings(range, *node);
             let source = range.get_replicas().iter().find(|node| count_siblings(node) > 1 && workers.contains(node))?;
             let others = workers.iter().filter(|node| !range.get_replicas().contains(node));
+            let others = others.filter(|node| !self.lacks_memory(range, **node, MOVE_HEADROOM_FACTOR));
             let target = others.min_by_key(|node| (count_siblings(node), self.get_load(**node)))?;
             (count_siblings(source) >= count_siblings(target) + 2).then_some((position, *source, *target))
         })
@@ -320,6 +386,7 @@ impl Placer<'_> {
         let candidates = local.filter(|(_, range)| {
             2 * range.weight <= gap
                 && !range.get_replicas().contains(&target)
+                && !self.lacks_memory(range, target, MOVE_HEADROOM_FACTOR)
                 && self.count_siblings(range, target) < self.count_siblings(range, source).max(1)
                 && (gap >= self.get_load(target) || !is_chained(range))
         });

@@ -138,7 +138,12 @@ pub enum Report {
     /// The bytes of rows that a serving worker has memory for.
     CopyCapacity(usize),
     /// A compute worker's measurements of its partitions.
-    Loads(Vec<PartitionLoad>),
+    Loads {
+        /// One for each partition.
+        loads: Vec<PartitionLoad>,
+        /// What the running partitions leave of the worker's total memory limit for views.
+        free_bytes: u64,
+    },
     /// The logs whose archives and held changes an ingest worker has, as far as their other members have them.
     CompleteHistories(Vec<LogId>),
     /// Whether an ingest worker fails to delete the directory of a log that it is no member of.

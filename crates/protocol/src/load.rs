@@ -13,6 +13,8 @@ pub struct PartitionLoad {
     pub millicores: Option<u32>,
     /// The hashes of the keys that have had a large share of its input in that time.
     pub hot_keys: Vec<(RouteId, u16)>,
+    /// Whether it has stopped because it does not fit beside the other views of its worker.
+    pub exceeds_total_limit: bool,
     /// The totals since the replica was placed.
     pub statistics: ViewStatistics,
 }

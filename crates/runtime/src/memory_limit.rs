@@ -1,6 +1,6 @@
 //! The memory that the operating system lets this process use.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Returns the least of the machine's memory and the limits of this process's cgroups. Only Linux reports them.
 pub fn read_memory_limit_bytes() -> Option<usize> {
@@ -8,10 +8,37 @@ pub fn read_memory_limit_bytes() -> Option<usize> {
     find_memory_limit(|path| std::fs::read_to_string(path).ok())
 }
 
+/// Returns how much more memory the machine and all cgroups of this process can provide. Only Linux reports that.
+pub fn read_available_bytes() -> Option<usize> {
+    return_if_simulated!(None);
+    find_available_bytes(|path| std::fs::read_to_string(path).ok())
+}
+
 fn find_memory_limit(read_file: impl Fn(&Path) -> Option<String>) -> Option<usize> {
-    let memory_info = read_file(Path::new("/proc/meminfo"))?;
-    let total_kib = memory_info.lines().find_map(|line| line.strip_prefix("MemTotal:")?.strip_suffix("kB"))?;
-    let mut limit_bytes = total_kib.trim().parse::<usize>().ok()?.saturating_mul(1024);
+    let total_bytes = find_field(&read_file(Path::new("/proc/meminfo"))?, "MemTotal:")?.saturating_mul(1024);
+    Some(list_cgroup_limits(&read_file).into_iter().map(|(_, limit_bytes)| limit_bytes).fold(total_bytes, usize::min))
+}
+
+fn find_available_bytes(read_file: impl Fn(&Path) -> Option<String>) -> Option<usize> {
+    let mut available_bytes =
+        find_field(&read_file(Path::new("/proc/meminfo"))?, "MemAvailable:")?.saturating_mul(1024);
+    for (directory, limit_bytes) in list_cgroup_limits(&read_file) {
+        // Only anonymous memory counts, because the kernel reclaims the page cache.
+        let statistics = read_file(&directory.join("memory.stat"))?;
+        let used_bytes = find_field(&statistics, "anon").or_else(|| find_field(&statistics, "total_rss"))?;
+        available_bytes = available_bytes.min(limit_bytes.saturating_sub(used_bytes));
+    }
+    Some(available_bytes)
+}
+
+/// Returns the number after `name`, which is the first word of a line of `text`.
+fn find_field(text: &str, name: &str) -> Option<usize> {
+    text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.split_whitespace().next()?.parse().ok())
+}
+
+/// Lists the directory and the limit in bytes of each cgroup that encloses this process and has a limit.
+fn list_cgroup_limits(read_file: &impl Fn(&Path) -> Option<String>) -> Vec<(PathBuf, usize)> {
+    let mut limits = Vec::new();
     for line in read_file(Path::new("/proc/self/cgroup")).unwrap_or_default().lines() {
         let (mount, group, file_name) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
             [_, "", group] => ("/sys/fs/cgroup", group, "memory.max"),
@@ -19,20 +46,44 @@ fn find_memory_limit(read_file: impl Fn(&Path) -> Option<String>) -> Option<usiz
             _ => continue,
         };
         // A container can have its own group at the root of the mount. The value `max` is no limit.
-        let ancestors = Path::new(group.trim_start_matches('/')).ancestors();
-        let values = ancestors.filter_map(|ancestor| read_file(&Path::new(mount).join(ancestor).join(file_name)));
-        limit_bytes = values.filter_map(|value| value.trim().parse().ok()).fold(limit_bytes, usize::min);
+        limits.extend(Path::new(group.trim_start_matches('/')).ancestors().filter_map(|ancestor| {
+            let directory = Path::new(mount).join(ancestor);
+            let limit_bytes = read_file(&directory.join(file_name))?.trim().parse().ok()?;
+            Some((directory, limit_bytes))
+        }));
     }
-    Some(limit_bytes)
+    limits
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn read_file_in(files: &[(&str, &str)], path: &Path) -> Option<String> {
+        let machine = ("/proc/meminfo", "MemTotal:       8 kB\nMemFree: 1 kB\nMemAvailable:   3 kB\n");
+        files.iter().chain([&machine]).find(|file| Path::new(file.0) == path).map(|file| file.1.to_owned())
+    }
+
     fn find_limit_in(files: &[(&str, &str)]) -> Option<usize> {
-        let files = [files, &[("/proc/meminfo", "MemTotal:       8 kB\nMemFree: 1 kB\n")]].concat();
-        find_memory_limit(|path| files.iter().find(|file| Path::new(file.0) == path).map(|file| file.1.to_owned()))
+        find_memory_limit(|path| read_file_in(files, path))
+    }
+
+    #[test]
+    fn the_page_cache_of_a_cgroup_is_available() {
+        let find_available_in = |files: &[(&str, &str)]| find_available_bytes(|path| read_file_in(files, path));
+        assert_eq!(find_available_in(&[]), Some(3072));
+        let version_2 = [
+            ("/proc/self/cgroup", "0::/pods/worker\n"),
+            ("/sys/fs/cgroup/pods/memory.max", "4096\n"),
+            ("/sys/fs/cgroup/pods/memory.stat", "anon_thp 7\nanon 3000\nfile 1000\n"),
+        ];
+        assert_eq!(find_available_in(&version_2), Some(1096));
+        let version_1 = [
+            ("/proc/self/cgroup", "4:memory:/\n"),
+            ("/sys/fs/cgroup/memory/memory.limit_in_bytes", "2048\n"),
+            ("/sys/fs/cgroup/memory/memory.stat", "rss 1\ntotal_rss_huge 2\ntotal_rss 48\n"),
+        ];
+        assert_eq!(find_available_in(&version_1), Some(2000));
     }
 
     #[test]

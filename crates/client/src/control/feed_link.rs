@@ -56,7 +56,7 @@ impl ReportKey {
             Report::LogStatus(status) => Self::LogStatus(status.log),
             Report::Lookups(_) => Self::Lookups,
             Report::CopyCapacity(_) => Self::CopyCapacity,
-            Report::Loads(_) => Self::Loads,
+            Report::Loads { .. } => Self::Loads,
             Report::CompleteHistories(_) => Self::CompleteHistories,
             Report::Holds(_) => Self::Holds,
             Report::Archives(_) => Self::Archives,

@@ -7,7 +7,7 @@ use tidemark_repr::{PartitionId, Stage};
 use super::*;
 
 impl Harness {
-    fn get_layout(&self, view: &str) -> &Layout {
+    pub(super) fn get_layout(&self, view: &str) -> &Layout {
         &self.state.metadata.layouts[&self.state.metadata.catalog.find_item("public", view).unwrap().id]
     }
 
@@ -21,7 +21,7 @@ impl Harness {
                     let name = &metadata.catalog.get_item(id.collection).unwrap().name.item;
                     measure(name, id, metadata.get_generation(id).unwrap().get_range_count())
                 });
-                self.send_report(*node, Report::Loads(loads.collect()));
+                self.send_report(*node, Report::Loads { loads: loads.collect(), free_bytes: u64::MAX });
             }
             self.run_for(100);
             self.leader.record_publication(self.state.get_oracle_value(), &self.state, self.now_ms);
@@ -29,11 +29,17 @@ impl Harness {
     }
 }
 
-fn build_load(partition: PartitionId, millicores: u32) -> PartitionLoad {
-    PartitionLoad { partition, millicores: Some(millicores), hot_keys: Vec::new(), statistics: Default::default() }
+pub(super) fn build_load(partition: PartitionId, millicores: u32) -> PartitionLoad {
+    PartitionLoad {
+        partition,
+        millicores: Some(millicores),
+        hot_keys: Vec::new(),
+        exceeds_total_limit: false,
+        statistics: Default::default(),
+    }
 }
 
-fn start_with_views(worker_count: usize, views: &[&str]) -> (Harness, Vec<NodeId>) {
+pub(super) fn start_with_views(worker_count: usize, views: &[&str]) -> (Harness, Vec<NodeId>) {
     let mut harness = Harness::new();
     let workers = (0..worker_count).map(|index| harness.register_node(&format!("w{index}"), Role::Compute)).collect();
     harness.execute_ddl("CREATE TABLE scans (id int PRIMARY KEY, dock int)");

@@ -7,8 +7,9 @@ mod generations;
 mod log_membership;
 mod requests;
 mod witnesses;
+mod worker_memory;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use clap::Parser;
 use tidemark_catalog::metadata::{NodeStatus, Role};
@@ -16,7 +17,7 @@ use tidemark_protocol::control::{
     CommitDecision, CommitOutcome, LogStatus, NodeReport, Registration, Report, RequestId,
 };
 use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, Timestamp};
-use tidemark_timeline::{Cut, CutHistory, FrontierReport, LogHead, TransactionId};
+use tidemark_timeline::{Cut, CutHistory, FrontierException, FrontierReport, LogHead, TransactionId};
 
 use crate::leader::Leader;
 use crate::metadata_draft::ChangeRequest;
@@ -35,6 +36,8 @@ struct Harness {
     silent: BTreeSet<NodeId>,
     /// The workers that still copy the history of their logs.
     copying: BTreeSet<NodeId>,
+    /// What each worker reports beside its frontier.
+    exceptions: BTreeMap<NodeId, Vec<FrontierException>>,
     next_request_id: u128,
     /// Runs between two cuts. `None` stands for a planner that does not finish.
     plan_stages: Option<crate::PlanStages>,
@@ -53,6 +56,7 @@ impl Harness {
             now_ms: 0,
             silent: BTreeSet::new(),
             copying: BTreeSet::new(),
+            exceptions: BTreeMap::new(),
             next_request_id: 0,
             plan_stages: Some(tidemark_sql::optimizer::plan_stages),
         }
@@ -69,7 +73,8 @@ impl Harness {
             ..FrontierReport::default()
         };
         for node in metadata.nodes.keys().filter(|node| !self.silent.contains(node)).copied().collect::<Vec<_>>() {
-            self.send_report(node, Report::Frontiers(frontiers.clone()));
+            let exceptions = self.exceptions.get(&node).cloned().unwrap_or_default();
+            self.send_report(node, Report::Frontiers(FrontierReport { exceptions, ..frontiers.clone() }));
             let logs = metadata.logs.keys().copied().filter(|_| !self.copying.contains(&node));
             self.send_report(node, Report::CompleteHistories(logs.collect()));
         }

@@ -179,12 +179,16 @@ fn feed_messages_keep_their_bytes() {
             .into(),
         ),
         Report::CopyCapacity(6),
-        Report::Loads(vec![PartitionLoad {
-            partition: PARTITION,
-            millicores: Some(1),
-            hot_keys: vec![(RouteId(2), 3)],
-            statistics: build_statistics(),
-        }]),
+        Report::Loads {
+            loads: vec![PartitionLoad {
+                partition: PARTITION,
+                millicores: Some(1),
+                hot_keys: vec![(RouteId(2), 3)],
+                exceeds_total_limit: true,
+                statistics: build_statistics(),
+            }],
+            free_bytes: 7,
+        },
         Report::CompleteHistories(vec![LogId(1)]),
         Report::RemovalFailure(true),
     ];

@@ -3,8 +3,10 @@
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use crate::build_flags;
-use crate::common::{TestCluster, query_integer, query_rows, wait_until};
+use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
+use crate::{build_flags, restart_node};
+
+const LIMIT_FLAG: &str = "--set=compute.total-view-memory-limit-bytes=30000000";
 
 async fn wait_until_stopped(client: &Client, view: &str) {
     wait_until(async || {
@@ -25,7 +27,7 @@ async fn wait_for_row_count(client: &Client, view: &str, expected: i64) {
 
 #[tokio::test]
 async fn a_view_past_the_total_limit_stops_while_the_others_serve() {
-    let flags = ["--set=compute.total-view-memory-limit-bytes=30000000", "--set=compute.rebuild-lookback=0s"];
+    let flags = [LIMIT_FLAG, "--set=compute.rebuild-lookback=0s"];
     let cluster = TestCluster::start(&build_flags(&flags));
     let client = cluster.connect(0).await;
     let create_view = async |name: &str, row_bytes: usize| {
@@ -52,4 +54,76 @@ async fn a_view_past_the_total_limit_stops_while_the_others_serve() {
     query_rows(&client, "DELETE FROM pages").await;
     query_rows(&client, "INSERT INTO pages SELECT generate_series(1000, 2299)").await;
     assert_eq!(query_integer(&client, "SELECT count(*) FROM large").await, 1300);
+}
+
+#[tokio::test]
+async fn a_top_k_view_above_half_of_the_total_limit_returns_after_a_restart() {
+    let cluster = TestCluster::start(&build_flags(&[
+        LIMIT_FLAG,
+        "--set=compute.rebuild-lookback=0s",
+        "--set=compute.snapshot-threads=0",
+    ]));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE bids (id int PRIMARY KEY, lot int, note text)").await;
+    // The later chunks of a snapshot are processed first, so each displaces the rows of the previous one.
+    query_rows(&client, "CREATE MATERIALIZED VIEW openers AS SELECT DISTINCT ON (lot) * FROM bids ORDER BY lot, id")
+        .await;
+    for start in (0..20_000).step_by(1_000) {
+        let rows = format!("SELECT id, id % 500, repeat('n', 900) FROM generate_series({start}, {start} + 999) id");
+        query_rows(&client, &format!("INSERT INTO bids {rows}")).await;
+    }
+    wait_for_row_count(&client, "openers", 500).await;
+    restart_node(&cluster, "compute-0").await;
+    wait_for_row_count(&client, "openers", 500).await;
+}
+
+#[tokio::test]
+async fn a_stopped_view_moves_to_a_worker_with_free_memory() {
+    let topology =
+        ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=2"];
+    let cluster = TestCluster::start(&[&topology[..], &["--replication-factor=1", LIMIT_FLAG]].concat());
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE pages (id int PRIMARY KEY)").await;
+    query_rows(&client, "INSERT INTO pages SELECT generate_series(1000, 1799)").await;
+    let names = ["drafts", "proofs"];
+    for name in names {
+        let query = "SELECT id, repeat(id::text, 5000) FROM pages";
+        query_rows(&client, &format!("CREATE MATERIALIZED VIEW {name} WITH (PARTITIONS = 1) AS {query}")).await;
+        wait_for_row_count(&client, name, 800).await;
+    }
+    let worker = cluster.get_node("compute-1");
+    worker.send_signal(libc::SIGSTOP);
+    wait_until(async || match client.simple_query("SELECT count(*) FROM drafts JOIN proofs USING (id)").await {
+        Err(error) if error.code() == Some(&SqlState::OUT_OF_MEMORY) => Ok(()),
+        result => Err(format!("expected 53200, got {result:?}")),
+    })
+    .await;
+    worker.send_signal(libc::SIGCONT);
+    wait_for_row_count(&client, "drafts JOIN proofs USING (id)", 800).await;
+}
+
+#[tokio::test]
+async fn a_transaction_cannot_compute_a_view_of_many_times_the_total_limit() {
+    let cluster = TestCluster::start(&build_flags(&[
+        "--set=compute.total-view-memory-limit-bytes=2000000",
+        "--set=compute.rebuild-lookback=0s",
+        "--set=coordinator.default-history=1s",
+        "--set=frontend.cache-bytes=0",
+    ]));
+    let (client, transaction) = (cluster.connect(0).await, cluster.connect(0).await);
+    query_rows(&client, "CREATE TABLE pages (id int PRIMARY KEY)").await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW texts AS SELECT id, repeat(id::text, 2500) FROM pages").await;
+    query_rows(&client, "INSERT INTO pages SELECT generate_series(1000, 1999)").await;
+    query_rows(&transaction, "SET idle_in_transaction_session_timeout = 0").await;
+    assert_eq!(query_rows(&transaction, "BEGIN; SELECT count(*) FROM pages").await, ["1000"]);
+    query_rows(&client, "DELETE FROM pages WHERE id >= 1010").await;
+    // Once the changes after the transaction's time have expired, no replay of history reaches it.
+    let sql = format!(
+        "SELECT since > {} FROM tidemark.frontiers WHERE name = 'pages'",
+        query_integer(&client, "SELECT mz_now()").await
+    );
+    wait_until_rows(&client, &sql, &["t"]).await;
+    restart_node(&cluster, "compute-0").await;
+    wait_for_row_count(&client, "texts", 10).await;
+    assert_eq!(query_error(&transaction, "SELECT count(*) FROM texts").await.0, "72000");
 }
