@@ -14,8 +14,12 @@ within the free bytes; otherwise each retry of a stopped view would allocate its
 
 **Cost.** A worker whose views fit its memory but not the default now stops one. Each step polls one more channel.
 
-**Open.** Tables have no limit. The sum is checked once a second, concurrent builds each get all free bytes, and a build counts its output rows by
+**Fix for tables.** The leader of a log refuses writes other than deletions while its resident memory exceeds `--write-memory-limit-bytes`. It does not know
+whether an upsert replaces a row, so updates are refused too. The fixes of C97, C98, C107 and C108 have changed the limit of views.
+
+**Open.** A follower applies whatever its leader admits, and the default knows neither of other processes nor of a cap outside cgroups.
+The sum of views is checked periodically, concurrent builds each get all free bytes, and a build counts its output rows by
 their encoded size until it ends. The snapshots of inputs, replays and serving copies are outside the sum.
 
 **Tests.** `a_view_past_the_total_limit_stops_while_the_others_serve` and `the_limit_is_the_least_of_the_machine_and_all_enclosing_cgroups`, which has no
-real cgroup. Tables are an expected failure in `tests/known_issues`: `tables_exceed_worker_memory.py`.
+real cgroup. For tables, `a_full_ingest_worker_refuses_insertions_and_accepts_deletions`. A worker with less memory than its peers is an expected failure in `tests/known_issues`: `tables_exceed_worker_memory.py`.

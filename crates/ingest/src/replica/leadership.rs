@@ -19,6 +19,7 @@ use super::cut_reader::{DecodedEntries, read_records};
 use super::{ReplicaContext, Responder};
 use crate::protocol::{AdmissionLimits, CutRecorder, LogState, Outcome, Record, Sequencer, encode_batch};
 use crate::tables::Tables;
+use crate::write_memory::WriteMemoryLimit;
 
 /// The most batches that await their commit. Submissions that arrive meanwhile share the next batch.
 const MAX_BATCHES_IN_FLIGHT: usize = 3;
@@ -65,6 +66,7 @@ pub(super) struct Leadership {
     context: Arc<ReplicaContext>,
     phase: Phase,
     next_batch_id: u32,
+    memory_limit: WriteMemoryLimit,
     queued_bytes: metrics::Gauge,
     conflict_count: metrics::Counter,
     refusal_count: metrics::Counter,
@@ -74,6 +76,7 @@ impl Leadership {
     pub fn new(context: Arc<ReplicaContext>) -> Self {
         let labels = [("log", context.log.to_string())];
         Self {
+            memory_limit: WriteMemoryLimit::new(context.worker.config.write_memory_limit_bytes),
             context,
             phase: Phase::Following,
             next_batch_id: 0,
@@ -180,7 +183,8 @@ impl Leadership {
         match (&mut self.phase, operation) {
             (Phase::Leading(active), WriteOperation::Submit { term, submission }) if term == active.term.to_u64() => {
                 let tables = submission.request.writes.iter().map(|writes| writes.partition.collection);
-                match self.context.worker.host.check_history_space(tables) {
+                let history_result = self.context.worker.host.check_history_space(tables);
+                match history_result.and_then(|()| self.memory_limit.check_writes(&submission.request.writes)) {
                     Err(error) if !active.sequencer.has_transaction(submission.id, state) => {
                         self.refusal_count.increment(1);
                         responder.send(WriteResponse::Refused(error)).ok();

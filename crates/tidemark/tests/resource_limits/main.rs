@@ -11,6 +11,7 @@ mod memory;
 mod statements;
 mod values;
 mod view_totals;
+mod write_memory;
 
 use common::{TestCluster, wait_until};
 
