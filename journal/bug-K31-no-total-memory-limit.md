@@ -14,6 +14,9 @@ within the free bytes; otherwise each retry of a stopped view would allocate its
 
 **Cost.** A worker whose views fit its memory but not the default now stops one. Each step polls one more channel.
 
+**Two races.** A check in the middle of a large view's step saw it smaller than a medium one, and stopped that. A step now counts once it has ended. The test
+also ended with 1,300 rows of 20,000 bytes, which are allocated as 32 MB, above its limit. It passed only if its read preceded the next check, and now has 1,100.
+
 **Fix for tables.** The leader of a log refuses writes other than deletions while its resident memory exceeds `--write-memory-limit-bytes`. It does not know
 whether an upsert replaces a row, so updates are refused too. The fixes of C97, C98, C107 and C108 have changed the limit of views.
 

@@ -71,6 +71,9 @@ pub(crate) struct View {
     /// The `as_of` of the last build whose restoration has ended. What that lacks, its inputs lack too.
     restored_as_of: AtomicU64,
     meter: Mutex<LoadMeter>,
+    /// The size of the rows before the advance that is being applied, if any. By its size in the middle of a step, the
+    /// view that causes an excess could look smaller than another one, which would stop instead.
+    row_bytes_before_step: Mutex<Option<usize>>,
 }
 
 impl View {
@@ -89,6 +92,7 @@ impl View {
             sampled_since: AtomicU64::new(0),
             restored_as_of: AtomicU64::new(0),
             meter: Mutex::default(),
+            row_bytes_before_step: Mutex::default(),
             task_control: TaskControl::new_batched(Priority::Background),
         }
     }
@@ -344,7 +348,10 @@ impl View {
                 partition.get_store().list_write_working_set(working_set);
                 self.list_working_set(&partition, working_set);
             });
-            self.apply_advance(&mut pipeline, advance, &partition, &mut backlog_timer)?;
+            *self.row_bytes_before_step.lock() = Some(partition.get_store().get_stats().live_bytes);
+            let result = self.apply_advance(&mut pipeline, advance, &partition, &mut backlog_timer);
+            *self.row_bytes_before_step.lock() = None;
+            result?;
         }
     }
 
@@ -369,7 +376,8 @@ impl View {
         self.worker.view_memory.register_view(self.partition, move || match view.partition.is_copy() {
             true => Usage::default(),
             false => {
-                let byte_count = store.get_stats().live_bytes + view.meter.lock().get_state_bytes();
+                let row_bytes = view.row_bytes_before_step.lock().unwrap_or_else(|| store.get_stats().live_bytes);
+                let byte_count = row_bytes + view.meter.lock().get_state_bytes();
                 Usage { is_pending: view.is_pending(), byte_count }
             }
         })

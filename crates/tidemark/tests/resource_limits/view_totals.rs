@@ -52,8 +52,8 @@ async fn a_view_past_the_total_limit_stops_while_the_others_serve() {
     // The bytes that were free at its build do not limit a view afterwards.
     query_rows(&client, "DROP MATERIALIZED VIEW small, medium, late").await;
     query_rows(&client, "DELETE FROM pages").await;
-    query_rows(&client, "INSERT INTO pages SELECT generate_series(1000, 2299)").await;
-    assert_eq!(query_integer(&client, "SELECT count(*) FROM large").await, 1300);
+    query_rows(&client, "INSERT INTO pages SELECT generate_series(1000, 2099)").await;
+    assert_eq!(query_integer(&client, "SELECT count(*) FROM large").await, 1100);
 }
 
 #[tokio::test]
