@@ -11,3 +11,5 @@
 **Cost.** A nearly full disk creates more files.
 
 **Tests.** `the_open_segments_of_many_logs_do_not_fill_a_small_disk` in `resource_limits`, and the simulator's seeds with that disk.
+
+**Limit.** With 17 logs on 3 MiB beyond the reserve, that test's writes of 200 KB still stall. It uses 5 logs.

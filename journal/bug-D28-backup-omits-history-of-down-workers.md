@@ -16,7 +16,17 @@ retained time, as after `ALTER` or a restore, so one dead worker would prevent a
 
 **Cost.** A backup fails if a majority of an archive's workers stays down for 25 s and the others lack a retained time. One more request per copy and gap.
 
-**Limit.** A time is omitted if its only remaining copy is down while the two others vote: one was down at that time, the other has since lost its disk, and neither
-has copied it yet. Reads of that time give 72000 then, too.
-
 **Tests.** `backups::a_backup_waits_for_the_only_copy_of_an_archive` and `backups::a_replaced_disk_proves_no_time_gone` (history).
+
+## Voters that have lost their files
+
+A time was still omitted if its only copy was down while the two others voted: one had missed it, and the other had lost its disk.
+
+**Fix.** A copy remembers the upper of its last comparison that reached all others, until it restarts or loses a file. While a worker does not answer, a gap
+needs one witness that has compared after it, or a majority that has compared at all and so has lost nothing.
+
+**Cost.** One more request in protocol version 3. If one worker is down, both others have restarted since, and the archive has a gap, a backup fails until
+the first returns or is replaced. That state cannot be told from the bug's without storing the comparisons, which an old disk would falsify.
+A history that ends early needs no such proof, because a stopped view must not prevent a backup. The command reports that end.
+
+**Test.** `unreadable_files::voters_that_have_lost_their_files_prove_no_time_gone` (history).

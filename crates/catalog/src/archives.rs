@@ -3,7 +3,7 @@
 //! Each partition of a table has an archive on the replicas of its log. A view has one archive, whatever its
 //! generations, on the replicas of the default log. An archive is named by its partition in generation 0.
 
-use tidemark_repr::{LogId, NodeId, PartitionId, Stage};
+use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, Stage, Timestamp};
 
 use crate::layout::Generation;
 use crate::metadata::Metadata;
@@ -21,6 +21,13 @@ impl Catalog {
     /// Lists the archives of all collections.
     pub fn list_archives(&self) -> impl Iterator<Item = PartitionId> {
         self.list_collections().flat_map(|item| item.list_archives())
+    }
+
+    /// Returns whether the archives of `collection` need no time between `from` and `since`, because those precede its
+    /// retention or are times of a restore.
+    pub fn is_unretained_gap(&self, collection: CollectionId, from: Timestamp, since: Timestamp) -> bool {
+        self.get_item(collection).is_some_and(|item| since <= self.get_first_timestamp(item))
+            || self.list_restore_intervals().iter().any(|interval| interval.start <= from + 1 && since <= interval.end)
     }
 }
 
@@ -63,6 +70,18 @@ impl Metadata {
     /// Returns whether `partition` names an archive of which `node` keeps a copy.
     pub fn is_archiver(&self, node: NodeId, partition: PartitionId) -> bool {
         self.find_archive(partition) == Some(partition) && self.list_archivers(partition).any(|other| other == node)
+    }
+
+    /// Returns whether `down_nodes` may include a majority that keeps a time of `partition`.
+    pub fn is_history_majority(&self, partition: PartitionId, down_nodes: &[NodeId]) -> bool {
+        let replicas = self.get_archive_replicas(partition);
+        let (down_replicas, down_retiring): (Vec<NodeId>, Vec<NodeId>) =
+            down_nodes.iter().partition(|node| replicas.contains(node));
+        // Drained members that are down count as one. Otherwise no command could end the wait for several of them.
+        let is_undrained = |node: &&NodeId| self.get_node(**node).is_some_and(|node| !node.is_draining);
+        let undrained_count = down_retiring.iter().filter(is_undrained).count();
+        let retiring_count = undrained_count + usize::from(undrained_count < down_retiring.len());
+        down_replicas.len() + retiring_count > replicas.len() / 2
     }
 
     /// Lists the replicas that compute the changes of `archive`.

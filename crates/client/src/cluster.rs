@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
 use tidemark_catalog::metadata::{Metadata, NodeStatus};
 use tidemark_protocol::replica::Refusal;
-use tidemark_repr::{CollectionId, NodeId, PartitionId, SqlError, SqlState, Timestamp};
+use tidemark_repr::{CollectionId, NodeId, PartitionId, SqlError, SqlState, Stage, Timestamp};
 use tidemark_runtime::Network;
 use tidemark_timeline::{Compaction, FallbackBudget, FrontierSummary, Lane, OracleValue, Pace};
 use tokio::sync::watch;
@@ -116,6 +116,14 @@ impl ClusterView {
 
 pub(crate) fn is_node_down(metadata: &Metadata, node: NodeId) -> bool {
     metadata.get_node(node).is_none_or(|node| node.status == NodeStatus::Down)
+}
+
+/// Returns whether `partition` belongs to a table, and the workers that are down may alone have a time of it.
+pub(crate) fn is_log_majority_down(metadata: &Metadata, partition: PartitionId) -> bool {
+    let down_nodes = metadata.list_readable_replicas(partition).filter(|node| is_node_down(metadata, *node));
+    partition.stage == Stage::Output
+        && metadata.get_log(partition).is_some()
+        && metadata.is_history_majority(partition, &Vec::from_iter(down_nodes))
 }
 
 /// Returns why retrying is pointless, if every replica of `partition` that is not down has refused a

@@ -116,6 +116,22 @@ impl HistoryClient {
         }
     }
 
+    /// See [`HistoryOperation::ListIntactIntervals`].
+    pub async fn fetch_intact_intervals(&self, source: HistorySource) -> Result<Vec<Range<Timestamp>>, Refusal> {
+        match self.call_source(source, HistoryOperation::ListIntactIntervals).await? {
+            HistoryReply::Intervals(intervals) => Ok(intervals),
+            _ => Err(build_mismatch_error()),
+        }
+    }
+
+    /// See [`HistoryReply::ComparedUpper`].
+    pub async fn fetch_compared_upper(&self, source: HistorySource) -> Result<Option<Timestamp>, Refusal> {
+        match self.call_source(source, HistoryOperation::GetComparedUpper).await? {
+            HistoryReply::ComparedUpper(upper) => Ok(upper),
+            _ => Err(build_mismatch_error()),
+        }
+    }
+
     /// Returns the changes of at least one timestamp after `after`.
     pub async fn fetch_changes(&self, source: HistorySource, after: Timestamp) -> Result<Changes, Refusal> {
         match self.call_source(source, HistoryOperation::ReadChanges(after)).await? {

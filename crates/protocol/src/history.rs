@@ -72,6 +72,10 @@ pub enum HistoryOperation {
     ListIntervals,
     /// Returns the first `Since` at or after this time for which `ReadChanges` succeeds.
     FindChanges(Timestamp),
+    /// Returns the `ComparedUpper` of the receiver's copy of an archive.
+    GetComparedUpper,
+    /// Like `ListIntervals`, without the files that the receiver's disk has failed to read.
+    ListIntactIntervals,
 }
 
 /// The successful answers to a [`HistoryRequest`].
@@ -89,6 +93,9 @@ pub enum HistoryReply {
     Intervals(Vec<Range<Timestamp>>),
     /// `None` if the node has no changes after the requested time.
     Since(Option<Timestamp>),
+    /// Below this time, the copy had every time that any other had. `None` if no comparison has reached all of them since
+    /// the start of the process or the loss of a file.
+    ComparedUpper(Option<Timestamp>),
 }
 
 /// The answer to a [`HistoryRequest`].

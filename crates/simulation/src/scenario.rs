@@ -58,13 +58,18 @@ fn build_stalls((probability, max_ms): (f64, u64)) -> Stalls {
     Stalls { probability, max_duration: Duration::from_millis(max_ms) }
 }
 
-fn waits_for_ingest_readiness(fault: &Fault) -> bool {
+fn needs_disk_space(fault: &Fault, seed: u64) -> bool {
     use FaultKind::*;
-    let waits_for_readiness = matches!(
-        fault.kind,
-        CorruptLog | CorruptCheckpoint | DuplicateProcess | DuplicateOfPausedProcess | ForeignDirectory
-    );
-    waits_for_readiness && fault.target == Target::Ingest
+    match fault.kind {
+        Replacement | Restore => true,
+        // The worker keeps the corrupt files beside the new ones.
+        CorruptLog | CorruptCheckpoint => fault.target == Target::Ingest,
+        // An ingest worker is ready only with its archives. Even seeds check the rest of its readiness.
+        DuplicateProcess | DuplicateOfPausedProcess | ForeignDirectory => {
+            fault.target == Target::Ingest && !seed.is_multiple_of(2)
+        }
+        _ => false,
+    }
 }
 
 impl Scenario {
@@ -165,14 +170,10 @@ impl Scenario {
             ..defaults.workload
         };
         let has_repartitioning = rand::random_bool(0.3);
-        // An ingest worker is ready only with its archives. The other seeds check the rest of its readiness.
-        let checks_full_readiness =
-            !seed.is_multiple_of(2) && defaults.schedule.iter().flatten().any(waits_for_ingest_readiness);
-        let needs_archives = exceeds_history_budget
+        let needs_space = exceeds_history_budget
             || has_repartitioning
-            || checks_full_readiness
-            || has_fault([FaultKind::Replacement, FaultKind::Restore]);
-        if !needs_archives && environment.free_disk_bytes == SMALL_DISK_BYTES {
+            || defaults.schedule.iter().flatten().any(|fault| needs_disk_space(fault, seed));
+        if !needs_space && environment.free_disk_bytes == SMALL_DISK_BYTES {
             environment.free_disk_bytes = TINY_DISK_BYTES;
         }
         let schedule = if has_repartitioning { add_repartitioning(defaults.schedule) } else { defaults.schedule };

@@ -30,6 +30,7 @@ pub async fn print_logs(target: TargetOptions) -> anyhow::Result<()> {
         _ => format!("{} ms", published.saturating_sub(timestamp)),
     };
     let replicas = call_workers(&network, &metadata, &LogAdminRequest::ListReplicas).await;
+    ensure!(!replicas.is_empty(), "no ingest worker with a log replica answers; see `tidemark status`");
     let rows = replicas.into_iter().map(|(worker, replica)| {
         let (lag, checkpoint_age) = (format_age(replica.applied_timestamp), format_age(replica.checkpoint_timestamp));
         vec![replica.log.to_string(), worker.name.clone(), lag, checkpoint_age, describe_state(&replica, &metadata)]

@@ -17,7 +17,7 @@ use super::large_timestamps::LargeTimestamps;
 use super::merger::Merger;
 use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError, StreamOptions};
-use crate::cluster::{ClusterView, Routing, find_final_refusal};
+use crate::cluster::{ClusterView, Routing, find_final_refusal, is_log_majority_down};
 use crate::link::{Link, LinkPool};
 
 /// The most bytes of one source that are in flight or buffered, apart from one message and a snapshot.
@@ -458,6 +458,13 @@ impl ConsumerState {
     fn defer_compacted_error(&mut self, index: usize, partition: PartitionId, context: &CheckContext<'_>) -> bool {
         // The times before a gap are readable, so the other sources first get as far as this one.
         if self.merger.find_received_upper() < Some(self.merger.get_frontier(index)) {
+            return true;
+        }
+        // A new replica of a log has not copied the spilled changes yet. The wait ends with the hold.
+        let held_since = context.cluster.compaction.borrow().get_partition_since(partition);
+        if held_since <= self.merger.get_resume_point(index).get_since()
+            && is_log_majority_down(&context.routing.metadata, partition)
+        {
             return true;
         }
         let Some(successor) = context.routing.metadata.find_archived_successor(partition) else { return false };

@@ -119,6 +119,7 @@ impl Archiver {
     /// Copies every missing time, and records whether the files then have all that the other copies had before.
     async fn compare_copies(&mut self) -> anyhow::Result<()> {
         let (host, archive) = (&*self.host, self.archive);
+        discard_replaceable_files(host, archive, self.copier.get_required_since()).await;
         let peers = Peers::list(host, archive);
         let (replies, is_conclusive) = peers.call_all(|source| host.history_client.fetch_intervals(source)).await;
         let _slot = self.slots.acquire().await;
@@ -138,12 +139,36 @@ impl Archiver {
         if !replies.iter().all(|(_, intervals)| contains_intervals(&own_intervals, intervals, &times)) {
             self.completeness.clear();
         } else if is_conclusive && is_recent {
+            if peers.get_down_nodes().is_empty()
+                && replies.len() == peers.count_up_nodes()
+                && matches!(result, Ok(true))
+            {
+                host.history.record_full_comparison(archive, &files, upper);
+            }
             self.completeness.record_comparison(peers);
             if matches!(result, Ok(true)) {
                 self.next_comparison_at = Instant::now() + COMPARISON_INTERVAL;
             }
         }
         result.map(drop)
+    }
+}
+
+/// Discards the unreadable files of `archive` whose times from `since` on a peer has intact. Two workers never rely on
+/// each other, because each marks its file before it asks.
+async fn discard_replaceable_files(host: &HostState, archive: PartitionId, since: Timestamp) {
+    let files = host.history.get_files(archive).list_unreadable_files();
+    if files.is_empty() {
+        return;
+    }
+    let peers = Peers::list(host, archive);
+    let (replies, _) = peers.call_all(|source| host.history_client.fetch_intact_intervals(source)).await;
+    for file in files {
+        let first_timestamp = file.get_snapshot_timestamp().unwrap_or_else(|| file.extent.lower - 1).max(since);
+        let mut intervals = replies.iter().flat_map(|(_, intervals)| intervals);
+        if intervals.any(|interval| interval.contains(&first_timestamp) && file.extent.upper <= interval.end) {
+            host.history.discard_file(&file);
+        }
     }
 }
 

@@ -3,7 +3,6 @@
 //! A comparison establishes it. It ends when a file is lost, or when a peer returns that no comparison has reached.
 
 use parking_lot::Mutex;
-use tidemark_catalog::metadata::Metadata;
 use tidemark_client::HistorySource;
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{NodeId, PartitionId};
@@ -33,13 +32,13 @@ impl Peers {
         let log = metadata.get_archive_log(partition);
         let is_closed = |node: &NodeId| host.history_client.is_replica_closed(*node, log);
         let mut closed_nodes: Vec<NodeId> = up_nodes.iter().copied().filter(is_closed).collect();
-        if is_majority(&metadata, partition, &[&down_nodes[..], &closed_nodes].concat()) {
+        if metadata.is_history_majority(partition, &[&down_nodes[..], &closed_nodes].concat()) {
             closed_nodes.clear();
         }
         Self {
             closed_nodes,
             up_sources: up_nodes.into_iter().map(|node| HistorySource::new(node, partition)).collect(),
-            is_majority_down: is_majority(&metadata, partition, &down_nodes),
+            is_majority_down: metadata.is_history_majority(partition, &down_nodes),
             down_nodes,
             lost_file_count: host.history.get_files(partition).lost_file_count,
         }
@@ -67,18 +66,6 @@ impl Peers {
             required.all(|source| replies.iter().any(|(other, _)| other == source)) && !self.is_majority_down;
         (replies, is_conclusive)
     }
-}
-
-/// Returns whether `down_nodes` may include a majority that has archived a time of `partition`.
-pub(super) fn is_majority(metadata: &Metadata, partition: PartitionId, down_nodes: &[NodeId]) -> bool {
-    let replicas = metadata.get_archive_replicas(partition);
-    let (down_replicas, down_retiring): (Vec<NodeId>, Vec<NodeId>) =
-        down_nodes.iter().partition(|node| replicas.contains(node));
-    // Drained members that are down count as one. Otherwise no command could end the wait for several of them.
-    let is_undrained = |node: &&NodeId| metadata.get_node(**node).is_some_and(|node| !node.is_draining);
-    let undrained_count = down_retiring.iter().filter(is_undrained).count();
-    let retiring_count = undrained_count + usize::from(undrained_count < down_retiring.len());
-    down_replicas.len() + retiring_count > replicas.len() / 2
 }
 
 /// The peers of the last comparison that found nothing missing. Its `down_nodes` were down in all such comparisons.

@@ -14,7 +14,6 @@ use tidemark_repr::{Diff, NodeId, PartitionId, Timestamp, UpdateBatch, work};
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_store::Changes;
 
-use super::completeness::is_majority;
 use super::directory::{PartReader, count_batch_bytes};
 use super::survey::find_earlier_span;
 use super::{FilePurpose, HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile};
@@ -44,12 +43,22 @@ pub struct ArchiveCopier {
     last_backfill: CopyPosition,
     /// Whether no later comparison adds the times that this copy skips.
     is_backup: bool,
+    /// The sources that have failed since the last success, the latest last. They may list times that they cannot read.
+    failed_nodes: Vec<NodeId>,
 }
 
 impl ArchiveCopier {
     /// Creates a copier that writes `archive` to `directory`.
     pub fn new(client: HistoryClient, directory: Arc<HistoryDirectory>, archive: PartitionId) -> Self {
-        Self { client, directory, archive, last_copy: None, last_backfill: None, is_backup: false }
+        Self {
+            client,
+            directory,
+            archive,
+            last_copy: None,
+            last_backfill: None,
+            is_backup: false,
+            failed_nodes: Vec::new(),
+        }
     }
 
     /// Like [`Self::new`], but a copy with missing times is complete exactly if enough workers prove them gone.
@@ -109,6 +118,9 @@ impl ArchiveCopier {
                 (Some((source, span)), _) => {
                     let result = self.copy_span(source, span, gap_upper, &mut position).await;
                     *if next_since.is_some() { &mut self.last_backfill } else { &mut self.last_copy } = position;
+                    self.failed_nodes.retain(|node| result.is_err() && *node != source.node);
+                    self.failed_nodes
+                        .extend(result.as_ref().is_err_and(|error| error.is::<Refusal>()).then_some(source.node));
                     result?
                 }
                 (None, Some(since)) => since,
@@ -131,7 +143,13 @@ impl ArchiveCopier {
         // A view's replica may compact the oldest retained time between two requests, which an archive does not.
         let (last_node, is_expiring) = (position.map(|(source, _)| source.node), from <= self.get_required_since());
         candidates.sort_by_key(|(_, node)| {
-            (*node != cluster.node_id, Some(*node) != last_node, is_expiring && !archivers.contains(node))
+            let failure_index = self.failed_nodes.iter().position(|failed| failed == node);
+            (
+                failure_index,
+                *node != cluster.node_id,
+                Some(*node) != last_node,
+                is_expiring && !archivers.contains(node),
+            )
         });
         let (mut result, mut witnesses) = (SearchResult::default(), Vec::new());
         let (log, mut closed_nodes) = (metadata.get_archive_log(self.archive), Vec::new());
@@ -156,7 +174,7 @@ impl ArchiveCopier {
         if !closed_nodes.is_empty() {
             let is_unavailable = |node: &NodeId| closed_nodes.contains(node) || self.client.is_node_down(*node);
             let unavailable_nodes: Vec<NodeId> = archivers.iter().copied().filter(is_unavailable).collect();
-            result.has_silent_archiver |= is_majority(&metadata, self.archive, &unavailable_nodes);
+            result.has_silent_archiver |= metadata.is_history_majority(self.archive, &unavailable_nodes);
         }
         if self.is_backup {
             let known_since = result.best.map_or(Timestamp::MAX, |(_, span)| span.since);

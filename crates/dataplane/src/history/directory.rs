@@ -25,6 +25,9 @@ const CORRUPT_FILE_NAME: &str = "history.corrupt";
 const VERIFICATION_INTERVAL: Duration = Duration::from_hours(24);
 /// The pause after each block of a verification, which limits it to 25 MB/s for blocks of changes.
 const VERIFICATION_PAUSE: Duration = Duration::from_millis(10);
+/// The errors of a lack of file descriptors, which say nothing about a file.
+const ENFILE: i32 = 23;
+const EMFILE: i32 = 24;
 
 #[derive(Default)]
 struct DirectoryState {
@@ -220,17 +223,35 @@ impl HistoryDirectory {
         }
     }
 
-    /// Stops using `file` if `error` shows that it is lost. An archive then copies its times from a peer.
-    fn record_read_error(&self, file: &HistoryFile, error: &io::Error) {
+    /// Records that `compared_files` have all times below `upper` that any copy of `archive` has.
+    pub(super) fn record_full_comparison(&self, archive: PartitionId, compared_files: &FileSet, upper: Timestamp) {
+        if let Some(files) = self.state.lock().partitions.get_mut(&archive)
+            && files.lost_file_count == compared_files.lost_file_count
+        {
+            Arc::make_mut(files).compared_upper = Some(upper);
+        }
+    }
+
+    fn record_read_error(&self, file: &Arc<HistoryFile>, error: &io::Error) {
         tracing::error!(path = %file.path.display(), %error, "cannot read a history file");
         if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) {
-            metrics::counter!("tidemark_history_corrupt_files_total").increment(1);
-            fs::rename(&file.path, self.path.join(CORRUPT_FILE_NAME)).ok();
+            self.discard_file(file);
+        } else if !matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) {
             self.state.lock().update_files(file.partition, |files| {
-                files.lost_file_count += 1;
-                files.remove_files(|other| other.path == file.path)
+                files.mark_unreadable(file);
+                Vec::new()
             });
         }
+    }
+
+    /// Stops using the damaged `file`. An archive then copies its times from a peer.
+    pub(super) fn discard_file(&self, file: &HistoryFile) {
+        metrics::counter!("tidemark_history_corrupt_files_total").increment(1);
+        fs::rename(&file.path, self.path.join(CORRUPT_FILE_NAME)).ok();
+        self.state.lock().update_files(file.partition, |files| {
+            files.record_loss();
+            files.remove_files(|other| other.path == file.path)
+        });
     }
 
     /// Removes what no hold needs, and then what exceeds the quota. `find_since` returns the time from which a partition

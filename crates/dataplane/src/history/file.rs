@@ -71,6 +71,11 @@ impl HistoryFile {
         let Some((partition, extent)) = parse_name(&path) else { return Ok(None) };
         Ok(Some(Self { partition, extent, byte_count: File::open(&path)?.get_length()?, path }))
     }
+
+    /// Returns the time of its rows, if it is a snapshot.
+    pub fn get_snapshot_timestamp(&self) -> Option<Timestamp> {
+        self.extent.is_snapshot().then(|| self.extent.get_last_timestamp())
+    }
 }
 
 fn parse_name(path: &Path) -> Option<(PartitionId, Extent)> {

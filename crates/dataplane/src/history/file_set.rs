@@ -31,6 +31,10 @@ pub(crate) struct FileSet {
     pub(super) truncated_since: Timestamp,
     /// The number of files that were found damaged.
     pub(super) lost_file_count: u64,
+    /// The files that the disk has failed to read. They may be intact, so they stay until another copy can replace them.
+    unreadable_files: Vec<Weak<HistoryFile>>,
+    /// See [`HistoryReply::ComparedUpper`](tidemark_protocol::history::HistoryReply::ComparedUpper).
+    pub(super) compared_upper: Option<Timestamp>,
 }
 
 impl FileSet {
@@ -45,6 +49,35 @@ impl FileSet {
     /// Lists the files without keeping them on disk.
     pub(super) fn list_weak_files(&self) -> Vec<Weak<HistoryFile>> {
         self.snapshots.iter().chain(&self.changes).map(Arc::downgrade).collect()
+    }
+
+    /// Records that the disk has failed to read `file`. The first failure counts as a loss, which starts a comparison.
+    pub(super) fn mark_unreadable(&mut self, file: &Arc<HistoryFile>) {
+        self.unreadable_files.retain(|other| other.strong_count() > 0);
+        if !self.is_unreadable(file) {
+            self.unreadable_files.push(Arc::downgrade(file));
+            self.record_loss();
+        }
+    }
+
+    pub(super) fn record_loss(&mut self) {
+        self.lost_file_count += 1;
+        self.compared_upper = None;
+    }
+
+    fn is_unreadable(&self, file: &HistoryFile) -> bool {
+        self.unreadable_files.iter().any(|other| std::ptr::eq(other.as_ptr(), file))
+    }
+
+    pub(super) fn list_unreadable_files(&self) -> Vec<Arc<HistoryFile>> {
+        self.snapshots.iter().chain(&self.changes).filter(|file| self.is_unreadable(file)).cloned().collect()
+    }
+
+    /// Like [`Self::list_intervals`], without the unreadable files.
+    pub(super) fn list_intact_intervals(&self) -> Vec<Range<Timestamp>> {
+        let mut intact_files = self.clone();
+        intact_files.remove_files(|file| self.is_unreadable(file));
+        intact_files.list_intervals()
     }
 
     /// Adds `file`, and returns the files that are redundant now, which may be `file` itself.

@@ -119,7 +119,9 @@ async fn copy_changes_after(
         if cursor >= own_since {
             continue;
         }
-        let (replies, is_conclusive) = peers.call_all(|source| client.fetch_since(source, cursor)).await;
+        let (mut replies, is_conclusive) = peers.call_all(|source| client.fetch_since(source, cursor)).await;
+        // A peer may list changes that it cannot read, so attempts must not all choose the same one.
+        rand::seq::SliceRandom::shuffle(&mut replies[..], &mut rand::rng());
         let best = replies.into_iter().filter_map(|(source, since)| Some((since?, source))).min_by_key(|best| best.0);
         is_complete &= is_conclusive || best.is_some_and(|(since, _)| since == cursor);
         cursor = match best.filter(|(since, _)| *since < own_since) {

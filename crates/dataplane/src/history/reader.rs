@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_client::HistorySource;
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::memory::{MemoryAccount, MemoryKind};
-use tidemark_repr::{Diff, PartitionId, SqlError, SqlState, Timestamp, UpdateBatch, work};
+use tidemark_repr::{Diff, PartitionId, SqlError, SqlState, Stage, Timestamp, UpdateBatch, work};
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_store::{Changes, Partition, Scan, Selection};
 use tokio::sync::Semaphore;
@@ -160,6 +160,10 @@ impl HostState {
         fetch: impl Fn(HistorySource) -> Fetch,
     ) -> Result<T, Refusal> {
         let metadata = self.cluster.get_metadata();
+        // The reader's metadata is older. It asks the next generation, which reads the archive.
+        if metadata.is_retired(partition) && partition.stage == Stage::Output {
+            return Err(Refusal::Unavailable);
+        }
         let Some(archive) = metadata.find_archive(partition) else { return Err(Refusal::Compacted { since }) };
         let (mut failure, mut down_count) = (None, 0);
         for node in Vec::from_iter(metadata.list_archivers(archive).filter(|node| *node != self.cluster.node_id)) {

@@ -61,6 +61,21 @@ impl HistoryServer {
     }
 
     pub async fn handle_request(host: Arc<HostState>, request: HistoryRequest) -> HistoryResponse {
+        let partition = request.partition;
+        let response = Self::run_operation(&host, request).await;
+        let metadata = host.cluster.get_metadata();
+        // A former archiver has deleted its files, which its successor may have copied after it was asked.
+        let is_former_archiver =
+            metadata.catalog.get_item(partition.collection).is_some_and(|item| item.get_retain_history_ms() > 0)
+                && !metadata.list_archivers(partition).any(|node| node == host.cluster.node_id)
+                && !metadata.get_replicas(partition).contains(&host.cluster.node_id);
+        match response {
+            Err(Refusal::Compacted { .. }) if is_former_archiver => Err(Refusal::Unavailable),
+            response => response,
+        }
+    }
+
+    async fn run_operation(host: &HostState, request: HistoryRequest) -> HistoryResponse {
         let (server, HistoryRequest { partition, process_nonce, operation }) = (&host.history_server, request);
         if process_nonce.is_some_and(|nonce| nonce != server.process_nonce) {
             return Err(Refusal::Unavailable);
@@ -69,7 +84,7 @@ impl HistoryServer {
         let replica = replica.as_deref();
         match operation {
             HistoryOperation::FindSpan(from) => {
-                server.find_span(&host, partition, replica, from).map(HistoryReply::Span)
+                server.find_span(host, partition, replica, from).map(HistoryReply::Span)
             }
             HistoryOperation::ReadChanges(after) => {
                 let changes = host.read_local_changes(partition, replica, after, REPLY_BYTES).await?;
@@ -80,13 +95,19 @@ impl HistoryServer {
                 server.start_scan(Box::new(scan), timestamp).await
             }
             HistoryOperation::OpenSnapshot(timestamp) => {
-                server.open_snapshot(&host, partition, replica, timestamp).await
+                server.open_snapshot(host, partition, replica, timestamp).await
             }
             HistoryOperation::ListIntervals => {
                 Ok(HistoryReply::Intervals(host.history.get_files(partition).list_intervals()))
             }
             HistoryOperation::FindChanges(from) => {
-                find_changes_since(&host, partition, replica, from).map(HistoryReply::Since)
+                find_changes_since(host, partition, replica, from).map(HistoryReply::Since)
+            }
+            HistoryOperation::ListIntactIntervals => {
+                Ok(HistoryReply::Intervals(host.history.get_files(partition).list_intact_intervals()))
+            }
+            HistoryOperation::GetComparedUpper => {
+                Ok(HistoryReply::ComparedUpper(host.history.get_files(partition).compared_upper))
             }
             HistoryOperation::ContinueScan(cursor) => match server.remove_cursor(cursor)? {
                 Cursor::Scan(scan, timestamp) => server.continue_scan(scan, timestamp, Vec::new()).await,
@@ -96,7 +117,7 @@ impl HistoryServer {
                 Cursor::File(_) => Err(Refusal::Unavailable),
             },
             HistoryOperation::WriteFile { cursor, batches, extent } => {
-                server.write_file(&host, partition, cursor, batches, extent).await.map(HistoryReply::Written)
+                server.write_file(host, partition, cursor, batches, extent).await.map(HistoryReply::Written)
             }
         }
     }

@@ -3,6 +3,8 @@
 //! A worker that misses a time finds it in a later comparison, but a backup is final. A majority of a log's replicas has
 //! each retained time, in memory or in files. So half of them are enough as witnesses, if they have not lost their disks.
 
+use std::ops::Range;
+
 use tidemark_client::{HistoryClient, HistorySource};
 use tidemark_protocol::history::HistorySpan;
 use tidemark_protocol::replica::Refusal;
@@ -10,8 +12,6 @@ use tidemark_protocol::write::{LogAdminRequest, LogReplicaStatus};
 use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
 use tidemark_runtime::timing::LONG_CALL_TIMEOUT;
 use tidemark_runtime::{RpcClient, Service};
-
-use super::completeness::is_majority;
 
 /// Returns the first span at or after `from` that starts before `known_since`, in the files of any copy of `archive`.
 /// It fails unless `witnesses`, the nodes that have reported no such span, stand for the copies that do not answer.
@@ -36,23 +36,48 @@ pub(super) async fn find_earlier_span(
             Err(_) => silent_nodes.push(node),
         }
     }
-    let (log, mut witness_count) = (metadata.get_archive_log(archive), 0);
-    for &node in archivers.iter().filter(|node| witnesses.contains(node) && !silent_nodes.contains(node)) {
-        witness_count += usize::from(silent_nodes.is_empty() || is_voter(client, node, log).await);
+    let first = sinces.into_iter().min();
+    if !first.is_some_and(|(since, _)| metadata.catalog.is_unretained_gap(archive.collection, from, since)) {
+        let witnesses = archivers.into_iter().filter(|node| witnesses.contains(node) && !silent_nodes.contains(node));
+        let gap = from..first.map_or(known_since, |(since, _)| since.min(known_since));
+        check_gap(client, archive, gap, &Vec::from_iter(witnesses), &silent_nodes).await?;
     }
-    // A voter on a new disk may not have copied the files yet, so one witness does not stand for a silent second replica.
-    let replica_count = metadata.get_archive_replicas(archive).len();
-    let min_witness_count = if silent_nodes.is_empty() { replica_count.div_ceil(2) } else { replica_count / 2 + 1 };
-    if is_majority(&metadata, archive, &silent_nodes) || witness_count < min_witness_count {
-        return Err(Refusal::Unavailable);
-    }
-    let Some((since, node)) = sinces.into_iter().min().filter(|(since, _)| *since < known_since) else {
+    let Some((since, node)) = first.filter(|(since, _)| *since < known_since) else {
         return Ok(None);
     };
     let source = HistorySource::new(node, archive);
     let span =
         client.fetch_span(source, since).await?.filter(|span| span.since == since).ok_or(Refusal::Unavailable)?;
     Ok(Some((HistorySource { process_nonce: Some(span.process_nonce), ..source }, span)))
+}
+
+/// Fails unless the `witnesses`, which lack the times of `gap`, prove that the `silent_nodes` lack them too.
+async fn check_gap(
+    client: &HistoryClient,
+    archive: PartitionId,
+    gap: Range<Timestamp>,
+    witnesses: &[NodeId],
+    silent_nodes: &[NodeId],
+) -> Result<(), Refusal> {
+    let metadata = client.get_cluster().get_metadata();
+    let replica_count = metadata.get_archive_replicas(archive).len();
+    let require = |condition: bool| condition.then_some(()).ok_or(Refusal::Unavailable);
+    if silent_nodes.is_empty() {
+        return require(witnesses.len() >= replica_count.div_ceil(2));
+    }
+    require(!metadata.is_history_majority(archive, silent_nodes))?;
+    let mut compared_uppers = Vec::new();
+    for &node in witnesses {
+        if is_voter(client, node, metadata.get_archive_log(archive)).await {
+            compared_uppers.push(client.fetch_compared_upper(HistorySource::new(node, archive)).await?);
+        }
+    }
+    require(compared_uppers.len() > replica_count / 2)?;
+    // A voter on a new disk may not have copied the files yet. One that has compared them with all copies has lost none.
+    let intact_count = compared_uppers.iter().flatten().count();
+    let was_gap_compared = compared_uppers.iter().any(|upper| *upper > Some(gap.end));
+    // The backup reports a history that ends early, as that of a stopped view does.
+    require(gap.is_empty() || gap.end == Timestamp::MAX || was_gap_compared || intact_count > replica_count / 2)
 }
 
 /// Returns whether `node` votes in `log`. One with an empty or old disk does not until it has caught up.

@@ -78,7 +78,7 @@ impl Deployment {
         deployment
     }
 
-    fn apply_change(&self, change: MetadataChange) {
+    pub fn apply_change(&self, change: MetadataChange) {
         self.metadata.send_modify(|metadata| {
             let metadata = Arc::make_mut(metadata);
             metadata.version += 1;
@@ -167,6 +167,16 @@ impl Deployment {
         self.apply_change(MetadataChange::SetNode(NodeDescriptor { lane: Some(lane), ..node }));
     }
 
+    pub fn set_status(&self, node: u32, status: NodeStatus) {
+        let node = self.metadata.borrow().get_node(NodeId(node)).unwrap().clone();
+        self.apply_change(MetadataChange::SetNode(NodeDescriptor { status, ..node }));
+    }
+
+    pub fn place_default_log(&self, nodes: &[u32]) {
+        let log = LogDescriptor { replicas: nodes.iter().copied().map(NodeId).collect(), ..LogDescriptor::default() };
+        self.apply_change(MetadataChange::SetLog(Metadata::DEFAULT_LOG, log));
+    }
+
     pub fn place_view(&self, partition: PartitionId, nodes: &[u32]) {
         self.apply_change(MetadataChange::SetPlacement(
             partition.collection,
@@ -191,8 +201,7 @@ impl Deployment {
     /// Gives the view `partition` an archive on `nodes`, and holds its times from `since` on.
     pub fn retain_history(&self, partition: PartitionId, nodes: &[u32], since: Timestamp) {
         self.apply_operation(CatalogOp::SetRetainHistory { id: partition.collection, retain_history_ms: 1000 });
-        let log = LogDescriptor { replicas: nodes.iter().copied().map(NodeId).collect(), ..LogDescriptor::default() };
-        self.apply_change(MetadataChange::SetLog(Metadata::DEFAULT_LOG, log));
+        self.place_default_log(nodes);
         let retention = Hold::new(HoldKind::Retention, partition.collection, since);
         let holds = vec![Hold::new_global(HoldKind::Standing, since), retention];
         self.compaction.send_replace(Arc::new(Compaction::new(holds, 0)));

@@ -4,6 +4,7 @@ mod archives;
 mod fixture;
 mod lanes;
 mod peeks;
+mod refusals;
 mod resends;
 mod retention;
 mod streams;

@@ -21,6 +21,8 @@ fn history_messages_keep_their_bytes() {
         HistoryOperation::OpenSnapshot(2),
         HistoryOperation::ListIntervals,
         HistoryOperation::FindChanges(2),
+        HistoryOperation::GetComparedUpper,
+        HistoryOperation::ListIntactIntervals,
     ];
     let replies = [
         HistoryReply::Span(Some(HistorySpan {
@@ -35,6 +37,7 @@ fn history_messages_keep_their_bytes() {
         HistoryReply::Written(Some(2)),
         HistoryReply::Intervals(vec![2..3, 5..7]),
         HistoryReply::Since(Some(2)),
+        HistoryReply::ComparedUpper(Some(2)),
     ];
     let mut encodings = Encodings::default();
     let requests =

@@ -109,6 +109,7 @@ async fn a_tool_reaches_no_node_of_another_deployment_at_a_reused_address() {
     own.kill_processes("ingest-0").await;
     own.get_proxy("ingest-0").set_target(&other.get_proxy("ingest-0").address);
     let output = own.run_tool("frontend-0", &["logs"]).await;
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
     assert!(!String::from_utf8_lossy(&output.stdout).contains("ingest-0"), "{output:?}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("belongs to deployment"), "{output:?}");
 

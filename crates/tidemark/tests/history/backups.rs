@@ -7,9 +7,13 @@ use crate::*;
 
 /// Kills `name` and waits for its next process, which has neither logs nor history.
 async fn replace_disk(cluster: &TestCluster, name: &str) {
+    restart_without_directories(cluster, name, &["history", "logs"]).await;
+}
+
+pub async fn restart_without_directories(cluster: &TestCluster, name: &str, directories: &[&str]) {
     let node = cluster.get_node(name);
     node.send_signal(libc::SIGSTOP);
-    for directory in ["history", "logs"] {
+    for directory in directories {
         std::fs::rename(node.data_dir.join(directory), node.data_dir.join(format!("{directory}.lost"))).unwrap();
     }
     node.send_signal(libc::SIGKILL);
@@ -51,18 +55,22 @@ async fn check_backup_during_outage(replica_count: usize) {
         replace_disk(&cluster, name).await;
         wait_for_metric(&cluster, name, "tidemark_history_file_bytes", |byte_count| byte_count > 0.0).await;
     }
-    wait_for_status(&client, &archivers[0], "down").await;
+    assert_backup_waits(cluster, &client, &archivers[0], &reads).await;
+}
 
+/// Checks that a backup that starts while `paused_worker` is down has `reads`.
+pub async fn assert_backup_waits(cluster: TestCluster, client: &Client, paused_worker: &str, reads: &RecordedReads) {
+    wait_for_status(client, paused_worker, "down").await;
     let directory = tempfile::tempdir().unwrap();
     let mut command = tokio::process::Command::new(common::get_binary_path());
     command.arg("backup").arg(directory.path()).arg("--data-dir").arg(cluster.get_directory());
     let mut backup = command.kill_on_drop(true).spawn().unwrap();
     // A backup that does not wait for the worker ends within this time.
     drop(tokio::time::timeout(Duration::from_secs(3), backup.wait()).await);
-    cluster.get_node(&archivers[0]).send_signal(libc::SIGCONT);
+    cluster.get_node(paused_worker).send_signal(libc::SIGCONT);
     assert!(backup.wait().await.unwrap().success());
     drop(cluster);
-    assert_restored(directory.path(), &reads).await;
+    assert_restored(directory.path(), reads).await;
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ mod replacements;
 mod replays;
 mod resumes;
 mod slow_views;
+mod unreadable_files;
 
 use std::path::PathBuf;
 

@@ -170,12 +170,13 @@ async fn the_open_segments_of_many_logs_do_not_fill_a_small_disk() {
         return;
     }
     let (_cluster, client, mount_point) = start_with_small_disk(11, &["--ingest-workers=1"]).await;
-    query_rows(&client, "CREATE TABLE counters (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 16").await;
-    for count in (1..=20).map(|round| 100 * round) {
-        let sql = format!("INSERT INTO counters SELECT generate_series(1, {count}) ON CONFLICT DO NOTHING");
-        wait_until(async || client.batch_execute(&sql).await.map_err(|error| format!("{error:?}"))).await;
+    query_rows(&client, "CREATE TABLE notes (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 4").await;
+    let sql = "INSERT INTO notes SELECT id, repeat('x', 1000) FROM generate_series(1, 200) id
+        ON CONFLICT (id) DO UPDATE SET body = excluded.body";
+    for _ in 0..30 {
+        wait_until(async || client.batch_execute(sql).await.map_err(|error| format!("{error:?}"))).await;
     }
-    assert_eq!(query_rows(&client, "SELECT count(*) FROM counters").await, ["2000"]);
+    assert_eq!(query_rows(&client, "SELECT count(*) FROM notes").await, ["200"]);
     unmount_disk(&mount_point);
 }
 

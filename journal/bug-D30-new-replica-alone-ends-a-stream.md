@@ -1,0 +1,15 @@
+# D30: a new replica of a log alone declares a held time compacted
+
+**Found by** the second tester of the core, by reading.
+
+**Cause.** `find_final_refusal` ignores the replicas that are down. A new replica lacks the spilled changes until it has copied them. With the two others down, its
+refusal ended a stream: a subscriber got 72000, and a replay records such times as lost for good.
+
+**Fix.** A stream of a table waits while its time is held and the workers that are down are a majority, by the rule of the comparisons of archives.
+
+**Rejected.** Letting an incomplete worker answer "unavailable": one with a full disk would then block the readers of times that are really gone. Peeks are
+unchanged, because their error records nothing.
+
+**Cost.** While such a majority is down, a stream whose hold a worker has revoked waits too, instead of failing.
+
+**Test.** `a_stream_waits_for_the_majority_of_a_log_while_its_time_is_held` in `dataplane/tests/protocols`. It was not repeated on separate processes.
