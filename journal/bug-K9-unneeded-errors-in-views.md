@@ -28,6 +28,15 @@ evaluates a condition or a key on every row of a join's input, also one without 
 row order: the query of the expected failure returns its row, and fails after an `ANALYZE`. Evaluating such conditions only above joins would make views store
 unfiltered inputs, and cannot work for a key. A stored view keeps its plan until it is created again.
 
+**A further attempt failed.** I built a pass that leaves a copy of each partial condition below the joins, which accepts the failing rows, and evaluates the condition
+itself above them, or as the residual of a left, semi or anti join. It passed the expected failure, but of 20,160 reads of other random views, those that failed alone only fell from
+110 to 108. Most of the examples that I read have a partial function in a key, which must be computed before its row can have a partner, or in an `EXISTS` without correlation.
+For that gain, every join would store the columns that such a condition reads, such as whole documents. Stored stages and the evaluation after an own write would
+need the same rule too: without it, 43 reads failed only before the commit. I discarded the pass.
+
+PostgreSQL 15 has no single answer for any of the three forms. With the same rows, a condition on an unjoined row succeeded and then failed after `ANALYZE`, a key
+succeeded and then failed with `enable_nestloop = off`, and an `EXISTS` succeeded and then failed after an `UPDATE` that changed no value.
+
 **Cost.** A gated expression is evaluated three times, and its filter no longer runs on the worker of the input. A partitioned view has further exchanges for a
 gate. Below a table function, a JSON object aggregate or a join condition that can fail, the gate stores all rows. A `WITH` query with a partial function that
 only subqueries read is maintained once for each of them, and so is such a subquery for each of the joins of `NOT IN`.

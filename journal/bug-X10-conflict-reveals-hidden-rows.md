@@ -18,6 +18,11 @@ primary keys. The queries that find the deadline push only equalities of key col
 row with a named key reached a bound of a temporal filter. Closing that makes every lookup conflict with the whole feed.
 `conflict_reveals_hidden_key.py` shows both on real processes.
 
+I tried it for writes. That half of the script passed, but of 50 transactions of 50 ms that looked up a visible row, 3 committed instead of all, beside only 70 writes a second to another row.
+I discarded the attempt. A log validates each written row alone, so it cannot know whether the view's join hides it. A write to the named key can make the row visible, and so
+must conflict. It is then indistinguishable only if writes to all other keys conflict too. Exempting a lookup that returned its row would spare
+that case, but every lookup of a missing key would still starve. I did not build that.
+
 **Cost.** Such a role's other reads through these views conflict with every change of their tables, as reads of a materialized view do.
 Its deadline is that of the whole temporal view unless it selects by key. Roles that may read the tables are unaffected.
 

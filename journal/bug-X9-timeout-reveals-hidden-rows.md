@@ -33,8 +33,11 @@ could reject a row, which left the leak open for those. Now the barrier itself s
 
 **What remains.** The rows that pass a pushed comparison still take time and memory. With a hidden text of 900 kB,
 `price = N AND note ILIKE '%xy%'` took 100 times as long for the right price (`duration_reveals_hidden_value.py`). Merely fetching that
-text made no clear difference in 30 repetitions. I did not try the memory limits of a process or a subscription. Only pushing no
-comparison closes this, which is rejected above.
+text made no clear difference in 30 repetitions. I did not try the memory limits of a process or a subscription.
+
+I then tried to push only equalities of keys. The script passed, but a lookup by a secondary index in 400,000 rows took 1.2 s instead of 0.9 ms, because it fetched the
+table. No rule between the two closes the leak: an index finds hidden rows with the visible ones, and the join that tells them apart takes time for each. PostgreSQL's
+barrier views pass comparisons too. I discarded the attempt.
 
 **Cost.** Other predicates, such as `document @> $1`, run above a barrier that does more than filter one table. That includes
 `WITH ... AS MATERIALIZED`. A join by a column of a barrier view can take further round trips.
