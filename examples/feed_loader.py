@@ -3,7 +3,8 @@
 Each batch advances the feed's offset row in the batch's own transaction. After any failure, an
 unknown commit outcome included, the offset says which rows are stored. Two loaders of one feed
 conflict on that row, so only one of them commits a given batch. The row also has a checksum of the
-stored rows, so a file may grow, but another file needs another --feed.
+stored rows, so a file may grow, but another file needs another --feed. A last row without a line
+terminator can be incomplete, and is left for a later run.
 
     python examples/feed_loader.py postgres://postgres@127.0.0.1:6875/postgres scans.csv
 
@@ -11,7 +12,9 @@ The header of the file names the columns shipment_id, site and scanned_at, in an
 """
 
 import argparse
+import codecs
 import csv
+import io
 import itertools
 import json
 import re
@@ -39,8 +42,14 @@ class FeedFile:
     """The rows of a CSV file, with their values in the order of COLUMNS."""
 
     def __init__(self, path: str, date_order: str | None) -> None:
-        with open(path, newline="", encoding="utf-8-sig") as file:
-            header, *lines = [line for line in csv.reader(file) if any(line)] or [[]]
+        with open(path, "rb") as file:
+            # An incremental decoder accepts a file that ends inside a character.
+            text = codecs.getincrementaldecoder("utf-8-sig")().decode(file.read())
+        end = max(text.rfind("\n"), text.rfind("\r")) + 1
+        # The added line is an empty record, unless it continues a quoted value that is not closed yet.
+        *records, open_record = csv.reader([*io.StringIO(text[:end], newline=""), "\n"])
+        self.has_incomplete_row = bool(open_record or text[end:].strip())
+        header, *lines = [record for record in records if any(record)] or [[]]
         header = [name.strip().lower() for name in header]
         if sorted(header) != sorted(COLUMNS):
             sys.exit(f"the first line of {path} is {header}; expected the comma-separated columns {COLUMNS}")
@@ -64,6 +73,8 @@ def load_next_batch(connection: psycopg.Connection[TupleRow], feed: str, file: F
         [(offset, checksum)] = connection.execute(
             "SELECT row_count, checksum FROM feed_offsets WHERE feed = %s", [feed]
         )
+        if file.has_incomplete_row and offset == len(file.rows) + 1:
+            sys.exit(f"row {offset} of feed {feed} is stored, but has no line terminator in this file; complete it")
         if offset > len(file.rows) or checksum not in (None, file.checksums[offset]):
             sys.exit(f"the {offset} stored rows of feed {feed} are not the start of this file; give it its own --feed")
         batch = file.rows[offset : offset + batch_size]
@@ -107,6 +118,8 @@ def main() -> None:
     arguments = parser.parse_args()
     file = FeedFile(arguments.path, arguments.date_order)
     load_feed(arguments.url, arguments.feed, file, arguments.batch_size)
+    if file.has_incomplete_row:
+        sys.exit(f"{len(file.rows)} rows are stored, but not the last row; run again when it has a line terminator")
     print(f"all {len(file.rows)} rows of feed {arguments.feed} are stored")
 
 

@@ -13,7 +13,8 @@ impl Item {
     }
 }
 
-pub(crate) fn format_create_table(item: &Item, table: &Table) -> String {
+/// Returns the statement that creates `table` under the name of `item`.
+pub fn format_create_table(item: &Item, table: &Table) -> String {
     let partitioning = table.partition_count.map(|count| {
         let columns = item.format_columns(table.partition_columns.iter().copied());
         format!(" PARTITION BY HASH ({columns}) PARTITIONS {count}")

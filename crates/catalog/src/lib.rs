@@ -45,7 +45,7 @@ pub use decode::{build_failing_plan, decode_with_definitions, has_load_error, is
 pub use definition_times::UsedDefinitions;
 pub use dependencies::CatalogDependencies;
 pub use environment::{ViewEnvironment, ViewInput};
-pub use format::{format_name, format_options, format_retention};
+pub use format::{format_create_table, format_name, format_options, format_retention};
 pub use guards::build_concurrent_ddl_error;
 pub use item::*;
 pub use layout::check_partition_count;

@@ -64,6 +64,8 @@ impl<'a> Template<'a> {
         let mut template = Self { text: String::new(), statements: SmallVec::new() };
         let (mut copied_size, mut remaining) = (0, sql.trim_ascii_start());
         let (mut previous_token, mut is_query) = (";", false);
+        // The two tokens before `previous_token`.
+        let mut earlier_tokens = [";", ";"];
         while !remaining.is_empty() {
             let offset = sql.len() - remaining.len();
             let (token, rest) = remaining.split_at(measure_token(remaining.as_bytes())?);
@@ -79,6 +81,7 @@ impl<'a> Template<'a> {
             if is_query
                 && matches!(previous_token, "=" | "<" | ">" | "<=" | ">=")
                 && ends_operand(rest)
+                && !is_literal_operand(earlier_tokens)
                 && let Some(literal) = classify_literal(token)
             {
                 let literals = &mut template.statements.last_mut()?.0;
@@ -87,7 +90,7 @@ impl<'a> Template<'a> {
                 template.text.extend([&sql[copied_size..offset], "$", itoa::Buffer::new().format(literals.len())]);
                 copied_size = offset + token.len();
             }
-            previous_token = token;
+            (earlier_tokens, previous_token) = ([earlier_tokens[1], previous_token], token);
         }
         (copied_size > 0).then(|| {
             template.text.push_str(&sql[copied_size..]);
@@ -147,6 +150,12 @@ fn ends_operand(rest: &str) -> bool {
             !word.is_empty() && next.len() < rest.len() && !is_any_keyword(word, &TIGHTER_OPERATORS)
         }
     }
+}
+
+/// Returns whether `token`, which follows `preceding_token`, is a literal and the whole left operand. The optimizer must
+/// see both sides of `1 = 0`, with which clients probe the columns of a query without running it.
+fn is_literal_operand([preceding_token, token]: [&str; 2]) -> bool {
+    classify_literal(token).is_some() && !OPERATOR_BYTES.contains(&preceding_token.as_bytes()[0])
 }
 
 fn classify_literal(token: &str) -> Option<(&str, Option<ScalarType>)> {

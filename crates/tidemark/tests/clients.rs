@@ -171,6 +171,9 @@ async fn feed_loader_follows_the_header_and_the_dates_and_refuses_another_file()
     let first_file = "Site,scanned_at,shipment_id\n7,02/03/2024,1\n8,02/28/2024,2\n";
     assert!(is_loaded(first_file));
     assert!(!is_loaded("site,scanned_at,shipment_id\n7,2024-05-01,3\n7,2024-05-01,4\n7,2024-05-01,5\n"));
+    for incomplete_row in ["9,03/01/2024,", "9,03/01/2024,5", "9,03/01/2024,\"5\n"] {
+        assert!(!is_loaded(&format!("{first_file}{incomplete_row}")), "{incomplete_row}");
+    }
     assert!(is_loaded(&format!("{first_file}9,03/01/2024,6\n")));
     let sql = "SELECT shipment_id, site, scanned_at::date FROM scans ORDER BY 1";
     assert_eq!(

@@ -150,6 +150,29 @@ fn random_pipelines_get_the_responses_of_postgresql() {
 }
 
 #[test]
+fn the_last_write_of_a_pipeline_reports_the_conflict_of_its_commit() {
+    let cluster = TestCluster::start_small();
+    let (mut client, mut other) = (connect_raw(&cluster), connect_raw(&cluster));
+    other.exchange_messages(&encode_query("CREATE TABLE docks (id int PRIMARY KEY, pallets int)"));
+    other.exchange_messages(&encode_query("INSERT INTO docks VALUES (1, 1)"));
+    let sql = "UPDATE docks SET pallets = pallets * 2 WHERE id = 1";
+    let (parse, sync) = (encode_message(b'P', &[b"\0", sql.as_bytes(), b"\0\0\0"]), encode_message(b'S', &[]));
+    let update = [encode_message(b'B', &[&[0; 8]]), encode_message(b'E', &[&[0; 5]])].concat();
+    client.0.get_mut().write_all(&[&parse[..], &update, &encode_message(b'H', &[])].concat()).unwrap();
+    let expected =
+        [encode_message(b'1', &[]), encode_message(b'2', &[]), encode_message(b'C', &[b"UPDATE 1\0"])].concat();
+    let mut response = vec![0; expected.len()];
+    client.0.read_exact(&mut response).unwrap();
+    assert_eq!(response, expected);
+
+    other.exchange_messages(&encode_query(sql));
+    assert_eq!(client.exchange_messages(&[&update[..], &sync].concat()), ["2 ", "E C40001", "Z I"]);
+    let responses = client.exchange_messages(&[&update[..], &update, &sync].concat());
+    assert_eq!(responses, ["2 ", "C UPDATE 1\\x00", "2 ", "C UPDATE 1\\x00", "Z I"]);
+    assert_eq!(other.exchange_messages(&encode_query("DELETE FROM docks WHERE pallets = 8"))[0], "C DELETE 1\\x00");
+}
+
+#[test]
 fn corrupt_messages_cause_no_panic() {
     let cluster = TestCluster::start_small();
     let mut observer = connect_raw(&cluster);

@@ -154,7 +154,16 @@ impl Session {
             && self.transaction.is_fresh()
             && self.wait_and_test_last_statement(position).await?;
         if !is_autocommit {
-            return self.buffer_write(prepared, parameters, copy_data).await;
+            let result = self.buffer_write(prepared, parameters, copy_data).await?;
+            // A pipeline of psycopg becomes unusable if the failure of the commit is the response to `Sync`.
+            if self.transaction.block == Block::Implicit
+                && position == Position::Extended
+                && self.wait_and_test_last_statement(position).await?
+            {
+                self.check_encodable(prepared, &result.returning, formats)?;
+                Box::pin(self.commit_block()).await?;
+            }
+            return Ok(result);
         }
         // The statement is no retry of a block, and would wait for that block's reservation.
         self.transaction.retried_block = None;

@@ -19,6 +19,8 @@ pub(crate) enum Expr {
         relation: Option<ObjectName>,
         name: String,
     },
+    /// `name COLLATE collation` as a sort key. Unlike a bare name, it does not refer to an output column.
+    CollatedColumn(String),
     /// The column of `relation` at `index`, whose name can be ambiguous. Only the expansion of a whole row has it.
     RowField {
         relation: ObjectName,

@@ -4,6 +4,7 @@ use tidemark_catalog::check_column_count;
 use tidemark_expr::{AggregateExpr, AggregateKind, ScalarExpr, SortDirection, resolve_aggregate};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
+use super::guard::{Precondition, test_true};
 use super::scope::{Clause, Frame};
 use super::{Binder, Typed, list_types};
 use crate::ast::{Expr, FunctionCall};
@@ -53,6 +54,19 @@ impl Binder<'_> {
         Ok(frame)
     }
 
+    /// Binds the condition of `FILTER`, and makes it guard the steps from `first_step` on, which the arguments need.
+    fn bind_aggregate_filter(&mut self, filter: &Expr, first_step: usize) -> SqlResult<ScalarExpr> {
+        let argument_steps = self.get_frame().steps.split_off(first_step);
+        let filter = self.bind_condition(filter, "FILTER")?;
+        let precondition =
+            Precondition { operands: std::slice::from_ref(&filter), is_decisive: test_true, needs_last: true };
+        self.bind_guarded(precondition, |binder| {
+            binder.get_frame().steps.extend(argument_steps);
+            Ok(())
+        })?;
+        Ok(filter)
+    }
+
     pub(super) fn bind_aggregate_call(&mut self, call: &FunctionCall) -> SqlResult<(AggregateExpr, ScalarType)> {
         if call.name == "count" && call.arguments.is_empty() && !call.has_star {
             let message = "count(*) must be used to call a parameterless aggregate function";
@@ -66,6 +80,7 @@ impl Binder<'_> {
                 format!("WITHIN GROUP is required for ordered-set aggregates only, in the call of {}", call.name);
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
         }
+        let first_step = self.get_frame().steps.len();
         let values =
             self.bind_expressions(call.within_group.iter().map(|item| &item.expression).chain(&call.arguments))?;
         if is_ordered_set
@@ -102,7 +117,7 @@ impl Binder<'_> {
                     .push(SortDirection { descending: item.descending, nulls_first: item.nulls_first });
             }
         }
-        let filter = call.filter.as_ref().map(|filter| self.bind_condition(filter, "FILTER")).transpose()?;
+        let filter = call.filter.as_ref().map(|filter| self.bind_aggregate_filter(filter, first_step)).transpose()?;
         let aggregate =
             AggregateExpr { function: resolution.function, arguments, is_distinct: call.is_distinct, filter };
         Ok((aggregate, resolution.result_type))

@@ -1,6 +1,6 @@
 //! Changes to the catalog. [`Catalog::apply`](tidemark_catalog::Catalog::apply) checks names and dependencies again.
 
-use tidemark_catalog::{CatalogOp, Index, ItemKind, ItemType, QualifiedName};
+use tidemark_catalog::{CatalogOp, Index, ItemKind, ItemType, Privilege, QualifiedName};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
@@ -149,7 +149,7 @@ impl Binder<'_> {
         }
         Changes::from(CatalogOp::CreateItem {
             name,
-            owner: self.context.user.name.clone(),
+            owner: self.find_index_owner(&kind).unwrap_or(&self.context.user.name).to_owned(),
             create_sql: self.statement_text.to_owned(),
             dependencies: self.dependencies.clone(),
             kind: Box::new(kind),
@@ -172,6 +172,7 @@ impl Binder<'_> {
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint(hint));
         }
         self.check_item_ownership(item)?;
+        self.check_schema_privilege(&item.name.schema, Privilege::Create)?;
         self.dependencies.insert(item.id);
         let schema = item.name.schema.clone();
         let is_used = |name: &str| {

@@ -14,7 +14,10 @@ use crate::ast::{Expr, QueryBody};
 impl Binder<'_> {
     pub(super) fn bind_expression(&mut self, expression: &Expr) -> SqlResult<Typed> {
         let has_sibling = std::mem::take(&mut self.derived_names.has_operand);
-        let value = self.bind_syntax(expression).map(|value| self.replace_set_key(value));
+        let value = match self.find_subquery_key(expression) {
+            Some(key) => Ok(key),
+            None => self.bind_syntax(expression).map(|value| self.replace_set_key(value)),
+        };
         value.inspect(|value| self.record_collation(value, has_sibling))
     }
 
@@ -27,6 +30,7 @@ impl Binder<'_> {
             Expr::Parameter(index) => self.bind_parameter(*index),
             Expr::Default => Err(build_syntax_error("DEFAULT is not allowed in this context")),
             Expr::Column { relation, name } => self.resolve_column(relation.as_ref(), name),
+            Expr::CollatedColumn(name) => self.resolve_column(None, name),
             Expr::RowField { relation, index } => self.bind_row_field(relation, *index),
             Expr::Wildcard(_) => Err(SqlError::unsupported("a whole-row reference inside an expression")),
             Expr::Prefix { operator, operand } => self.bind_operator(operator, &[operand]),
@@ -190,7 +194,16 @@ impl Binder<'_> {
     }
 
     fn bind_negation(&mut self, operand: &Expr) -> SqlResult<Typed> {
-        if matches!(operand, Expr::Function(_) | Expr::Cast { .. } | Expr::Case { .. } | Expr::IsDistinct { .. }) {
+        if matches!(
+            operand,
+            Expr::Function(_)
+                | Expr::Cast { .. }
+                | Expr::Case { .. }
+                | Expr::IsDistinct { .. }
+                | Expr::Exists(_)
+                | Expr::Subquery(_)
+                | Expr::QuantifiedQuery { .. }
+        ) {
             return self.bind_test(operand, "NOT", Function::Not);
         }
         // PostgreSQL merges `NOT` into an operator, as in `NOT IN`. So that operator is not a key of a grouping set.
@@ -224,7 +237,7 @@ impl Binder<'_> {
         self.count_relation()?;
         let id = self.allocate_column(true);
         self.get_frame().steps.push(Step::Value(id, value.expression));
-        Ok(Typed::new(ScalarExpr::Column(id), value.scalar_type))
+        self.read_column(id, value.scalar_type)
     }
 
     /// Binds a part of a `CASE` that follows `conditions`, of which the last must be true if `is_result` is.

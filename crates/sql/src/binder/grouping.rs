@@ -113,6 +113,12 @@ impl Binder<'_> {
         }
     }
 
+    /// If `expression` is evaluated after a grouping and repeats one of its keys that has a subquery, returns that key.
+    pub(super) fn find_subquery_key(&self, expression: &Expr) -> Option<Typed> {
+        let frame = self.frames.last().filter(|frame| frame.clause.allows_aggregates)?;
+        frame.subquery_keys.iter().find(|(syntax, _)| syntax == expression).map(|(_, key)| key.clone())
+    }
+
     /// Binds `GROUPING(arguments)`.
     pub(super) fn bind_grouping_call(&mut self, arguments: &[Expr]) -> SqlResult<Typed> {
         if !(1..=MAX_GROUPING_ARGUMENT_COUNT).contains(&arguments.len()) {
@@ -276,8 +282,8 @@ impl Grouping<'_> {
     }
 
     pub fn rewrite(&mut self, expression: &mut ScalarExpr) -> SqlResult<()> {
-        // A constant stays one, even if it is also a key that some grouping sets omit.
-        if expression.as_literal().is_some() {
+        // A constant stays one, even if it is also a key: some grouping sets omit it, and a frame offset reads no row.
+        if !expression.contains(|node| node.as_column().is_some()) && !expression.is_volatile() {
             return Ok(());
         }
         // `replace_set_key` has found the keys that were written. Any other is read only if there is no alternative.

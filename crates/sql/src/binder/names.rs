@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_catalog::{CatalogCondition, Cluster, Item, ItemType, Privilege, QualifiedName};
+use tidemark_catalog::{CatalogCondition, Cluster, Item, ItemKind, ItemType, Privilege, QualifiedName};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
@@ -92,23 +92,33 @@ impl<'a> Binder<'a> {
         Ok(QualifiedName { schema: schema.to_owned(), item: name.name.clone() })
     }
 
-    fn check_schema_privilege(&self, name: &str, privilege: Privilege) -> SqlResult<()> {
+    pub(super) fn check_schema_privilege(&self, name: &str, privilege: Privilege) -> SqlResult<()> {
         let (user, schema) = (self.context.user.name.clone(), name.to_owned());
         self.catalog.record_condition(|| CatalogCondition::SchemaPrivilege { user, schema, privilege });
         self.catalog.read_all().check_schema_privilege(&self.context.user.name, name, privilege)
     }
 
+    /// Fails unless the user owns `item` and may use its schema.
     pub(super) fn check_item_ownership(&self, item: &Item) -> SqlResult<()> {
-        if !self.catalog.read_all().has_ownership(&self.context.user.name, &item.owner) {
+        self.check_schema_privilege(&item.name.schema, Privilege::Usage)?;
+        // Earlier releases stored the creator of an index as its owner.
+        let owner = self.find_index_owner(&item.kind).unwrap_or(&item.owner);
+        if !self.catalog.read_all().has_ownership(&self.context.user.name, owner) {
             return Err(build_permission_error(format!(
                 "must be owner of {} {}",
                 item.kind.get_type(),
                 item.name.item
             )));
         }
-        let (user, owner) = (self.context.user.name.clone(), item.owner.clone());
+        let (user, owner) = (self.context.user.name.clone(), owner.to_owned());
         self.catalog.record_condition(|| CatalogCondition::Ownership { user, owner });
         Ok(())
+    }
+
+    /// If `kind` is an index, returns its owner, which is that of its relation.
+    pub(super) fn find_index_owner(&self, kind: &ItemKind) -> Option<&'a str> {
+        let ItemKind::Index(index) = kind else { return None };
+        self.catalog.read_all().get_item(index.on).map(|relation| relation.owner.as_str())
     }
 
     pub(super) fn check_schema_ownership(&self, name: &str) -> SqlResult<()> {

@@ -5,6 +5,7 @@ use tidemark_expr::{CastContext, ColumnOrder, RelationExpr, ScalarExpr, find_com
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::order::convert_to_positions;
+use super::postponement::Postponement;
 use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, list_ids};
 use super::select::{Source, Target, find_target};
 use super::{Binder, Typed, build_syntax_error};
@@ -24,6 +25,14 @@ pub(super) struct BoundQuery {
 impl BoundQuery {
     pub fn new(node: Node, columns: Vec<ScopeColumn>) -> Self {
         Self { node, columns, order: Vec::new(), limit: None, offset: None }
+    }
+
+    /// Returns whether the select list, or a subquery in it that the sort does not read, can reject a value.
+    pub fn has_fallible_outputs(&self) -> bool {
+        let sort_columns = self.order.iter().map(|item| item.column);
+        self.node.list_scalars().into_iter().any(ScalarExpr::can_reject_row)
+            || (Postponement::has_candidate(&self.node)
+                && !Postponement::extract_below_limit(&mut self.node.clone(), sort_columns).steps.is_empty())
     }
 }
 
@@ -56,6 +65,9 @@ impl Binder<'_> {
             }
             bound.limit = self.bind_row_count(query.limit.as_ref(), "LIMIT")?;
             bound.offset = self.bind_row_count(query.offset.as_ref(), "OFFSET")?;
+            if bound.limit == Some(ScalarExpr::new_literal(0i64)) {
+                bound.node = bound.node.filter(vec![ScalarExpr::new_literal(false)]);
+            }
         }
         self.common_tables.truncate(outer_table_count);
         Ok(bound)
@@ -70,10 +82,15 @@ impl Binder<'_> {
         }
         let order = self.complete_order(&mut node, &order, has_limit);
         if has_limit {
+            let postponed = Postponement::extract_below_limit(&mut node, order.columns.iter().map(|item| item.column));
             let mut needed = list_ids(&columns);
+            needed.retain(|id| !postponed.defined_columns.contains(id));
+            let mut operands = node.list_columns();
+            operands.retain(|id| postponed.read_columns.contains(id) && !needed.contains(id));
+            needed.extend(operands);
             convert_to_positions(&mut order.columns.clone(), &mut needed);
             let top_k = TopK { columns: needed, group_key: Vec::new(), order: order.columns.clone(), limit, offset };
-            node = node.apply(Operator::TopK(Box::new(top_k)));
+            node = attach_steps(node.apply(Operator::TopK(Box::new(top_k))), postponed.steps);
         }
         (node.declare_order(order), columns)
     }

@@ -6,7 +6,7 @@ use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 use super::grouping::SetKey;
 use super::window::TableCall;
 use super::{Binder, Typed, has_one_representation};
-use crate::ast::{Alias, ObjectName, WindowSpec};
+use crate::ast::{Alias, Expr, ObjectName, WindowSpec};
 use crate::logical::{ColumnId, Node, Operator, Window};
 
 #[derive(Clone, Debug)]
@@ -196,6 +196,8 @@ pub(super) struct Frame {
     pub grouping_calls: Vec<(ColumnId, Vec<ScalarExpr>)>,
     /// With several grouping sets, the keys in the order of `GROUP BY`.
     pub set_keys: Vec<SetKey>,
+    /// The syntax and the column of each group key with a subquery, which a second binding would give other columns.
+    pub subquery_keys: Vec<(Expr, Typed)>,
     /// Whether there are several grouping sets. It is set before their keys are bound.
     pub has_grouping_sets: bool,
     /// Whether an earlier operand of `CASE`, `COALESCE`, `AND` or `OR` can skip the expression that is being bound.
@@ -215,6 +217,7 @@ impl Frame {
             aggregates: Vec::new(),
             grouping_calls: Vec::new(),
             set_keys: Vec::new(),
+            subquery_keys: Vec::new(),
             has_grouping_sets: false,
             is_guarded: false,
             named_windows: Vec::new(),
@@ -291,16 +294,23 @@ impl Binder<'_> {
         Ok(value)
     }
 
-    /// Records a use of the column `id`, and how to distinguish its equal values in case a subquery reads it.
+    /// Records a use of the column `id` by its name.
     pub(super) fn record_reference(&mut self, id: ColumnId, scalar_type: ScalarType) -> SqlResult<()> {
         self.references.push(id);
         self.stored.record_column_use(id);
-        if self.frames.len() > 1 && !has_one_representation(scalar_type) {
+        self.read_column(id, scalar_type).map(drop)
+    }
+
+    /// Returns the value of the column `id`, and records how to distinguish its equal values. Any expression can become
+    /// part of a correlated join input, as the left operand of `IN` does, so each column that it reads must pass here.
+    pub(super) fn read_column(&mut self, id: ColumnId, scalar_type: ScalarType) -> SqlResult<Typed> {
+        let value = Typed::new(ScalarExpr::Column(id), scalar_type);
+        if !has_one_representation(scalar_type) && !self.lowering.representations.contains_key(&id) {
             // Unlike a cast to `text`, `concat` keeps the padding of a `bpchar`.
-            let text = self.apply_function("concat", vec![Typed::new(ScalarExpr::Column(id), scalar_type)])?.expression;
+            let text = self.apply_function("concat", vec![value.clone()])?.expression;
             self.lowering.representations.insert(id, text);
         }
-        Ok(())
+        Ok(value)
     }
 
     /// Runs `action` while the earlier entries of the innermost `FROM` clause are not visible.

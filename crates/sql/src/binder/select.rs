@@ -118,11 +118,28 @@ impl Binder<'_> {
         {
             let written_keys: ColumnSet = keys.iter().map(|key| key.id).collect();
             let keys = self.rewrite_grouped_columns(&node, keys, &sets, &mut projection)?;
+            self.record_key_representations(&keys, &written_keys)?;
             let dependent_columns = keys.iter().map(|(id, _)| *id).filter(|id| !written_keys.contains(id));
             sets.iter_mut().for_each(|set| set.extend(dependent_columns.clone()));
             node = self.build_reduce(node, keys, &sets)?;
         }
         self.attach_projection(node, projection, select.is_distinct)
+    }
+
+    /// Passes the `keys` that the grouping has added to [`Self::read_column`]. Each is a copy of an input column.
+    fn record_key_representations(
+        &mut self,
+        keys: &[(ColumnId, ScalarExpr)],
+        written_keys: &ColumnSet,
+    ) -> SqlResult<()> {
+        for (id, key) in keys.iter().filter(|(id, _)| !written_keys.contains(id)) {
+            let sources = key.list_columns();
+            let mut columns = self.get_frame().scope.relations.iter().flat_map(|relation| &relation.columns);
+            if let Some(&ScopeColumn { scalar_type, .. }) = columns.find(|column| sources.contains(&column.id)) {
+                self.read_column(*id, scalar_type)?;
+            }
+        }
+        Ok(())
     }
 
     fn attach_projection(
@@ -242,6 +259,7 @@ impl Binder<'_> {
                 _ => find_target(targets, expression, "GROUP BY")?,
             };
             let source = target.map_or(Source::Syntax(expression), |index| targets[index].source.clone());
+            let step_count = self.get_frame().steps.len();
             let value = self.bind_in_clause(Clause::new("GROUP BY"), |binder| binder.bind_source(&source))?;
             let value = self.resolve_unknown(value)?;
             let first_target = targets.iter().position(|target| target.source == source);
@@ -265,6 +283,16 @@ impl Binder<'_> {
                     && columns.any(|column| column.id == *id && has_key_type(column.scalar_type))
             });
             let id = duplicate.or(input_column).unwrap_or_else(|| self.allocate_column(true));
+            let key = self.read_column(id, value.scalar_type)?;
+            if let Source::Syntax(syntax) = source
+                && self.get_frame().steps.len() > step_count
+                && only_target.is_none()
+                // With grouping sets, PostgreSQL's second evaluation shows: it is not NULL where the key is.
+                && !has_sets
+            {
+                self.derived_names.copy_collation(&value, id);
+                self.get_frame().subquery_keys.push((syntax.clone(), key));
+            }
             keys.push(Computed { source, value, id, only_target });
         }
         self.get_frame().input_steps = self.take_steps();
@@ -321,7 +349,15 @@ impl Binder<'_> {
         let (columns, has_sets) = (columns.collect(), self.get_frame().has_grouping_sets);
         let mut find_sort_column = |expression: &'e Expr, clause: &str| {
             let source = Source::Syntax(expression);
-            let index = find_target(targets, expression, clause)?;
+            let index = match expression {
+                // Earlier releases took this for the name of an output column, and their views must stay valid.
+                Expr::CollatedColumn(name)
+                    if self.stored.is_existing_view && !self.is_sortable_column(name, select, keys, &computed) =>
+                {
+                    find_target(targets, &Expr::Column { relation: None, name: name.clone() }, clause)?
+                }
+                _ => find_target(targets, expression, clause)?,
+            };
             if let Some(index) = index.or_else(|| computed.iter().position(|existing| existing.source == source)) {
                 return Ok(computed[index].id);
             }
@@ -354,6 +390,22 @@ impl Binder<'_> {
             having,
             having_steps,
         })
+    }
+
+    /// Returns whether `name` is an input column that remains after the `DISTINCT` and the group `keys` of `select`.
+    fn is_sortable_column(&self, name: &str, select: &Select, keys: &[Computed<'_>], outputs: &[Computed<'_>]) -> bool {
+        let (Ok(Some(column)), Some(frame)) = (self.find_column_in_frames(name), self.frames.last()) else {
+            return false;
+        };
+        let has_column =
+            |list: &[Computed<'_>], id| list.iter().any(|item| item.value.expression.as_column() == Some(id));
+        let is_determined = frame.scope.relations.iter().any(|relation| {
+            relation.columns.iter().any(|other| other.id == column.id)
+                && relation.primary_key.as_ref().is_some_and(|key| key.iter().all(|id| has_column(keys, *id)))
+        });
+        let is_grouped = select.group_by.is_some() || !frame.aggregates.is_empty();
+        (!select.is_distinct || has_column(outputs, column.id))
+            && (!is_grouped || is_determined || has_column(keys, column.id))
     }
 
     /// Rewrites `projection` to read the output of the grouping, and returns the distinct keys that it needs.

@@ -184,7 +184,7 @@ impl Binder<'_> {
     /// Returns the plan of the outermost `query`, and the sort and the limit that are applied to its rows.
     fn finish_result(&mut self, mut query: BoundQuery) -> SqlResult<(RelationExpr, Finishing)> {
         // With the limit in the plan, the optimizer evaluates such a select list only for the rows that remain.
-        if query.limit.is_some() && query.node.list_scalars().into_iter().any(ScalarExpr::can_reject_row) {
+        if query.limit.is_some() && query.has_fallible_outputs() {
             let (node, columns) = self.finish_query(query);
             query = BoundQuery::new(node, columns);
         }

@@ -6,6 +6,7 @@
 use tidemark_expr::{AggregateExpr, AggregateFunction, AggregateKind, Comparison, Function, JoinKind, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult};
 
+use super::postponement::Postponement;
 use super::scope::{Clause, ScopeColumn, Step, attach_steps, list_ids};
 use super::{Binder, Typed, build_syntax_error};
 use crate::ast::{Expr, Query};
@@ -102,7 +103,10 @@ impl Binder<'_> {
             node = attach_steps(node, steps);
             node = own_joins.into_iter().fold(node, |node, (kind, test)| node.join(kind, test.node, test.conditions));
         }
-        Ok(dependent.into_iter().fold(node, |node, (steps, predicates)| attach_steps(node, steps).filter(predicates)))
+        node =
+            dependent.into_iter().fold(node, |node, (steps, predicates)| attach_steps(node, steps).filter(predicates));
+        let postponed = Postponement::extract_below_filters(&mut node);
+        Ok(attach_steps(node, postponed.steps))
     }
 
     /// Returns the semi or anti joins that are equivalent to filtering by `conjunct`, or none.
@@ -171,7 +175,8 @@ impl Binder<'_> {
         if !nullable_parts.is_empty() && node.is_correlated() && node.is_volatile() {
             return Ok(self.count_comparisons(node, condition));
         }
-        if !nullable_parts.is_empty() && !node.is_correlated() {
+        // The comparison can make `node` correlated, but all outer rows must see the same rows of a volatile one.
+        if (!nullable_parts.is_empty() || (needs_unknown && node.is_volatile())) && !node.is_correlated() {
             node = self.share_node(node, list_ids(&columns))?;
         }
         let mut is_unknown = Vec::new();
@@ -242,7 +247,8 @@ impl Binder<'_> {
     /// Returns the fields of the only row of `query`, which are NULL if it has no row.
     pub(super) fn bind_row_subquery(&mut self, query: &Query) -> SqlResult<Vec<Typed>> {
         let (mut node, columns) = self.bind_unordered_subquery(query)?;
-        let mut values: Vec<_> = columns.iter().map(ScopeColumn::to_value).collect();
+        let values = columns.iter().map(|column| self.read_column(column.id, column.scalar_type));
+        let mut values = values.collect::<SqlResult<Vec<_>>>()?;
         columns.iter().for_each(|column| self.columns[column.id].is_nullable = true);
         if let Some((grouped, results)) = self.split_aggregate_subquery(&mut node, &values) {
             (node, values) = (grouped, results);
@@ -253,7 +259,7 @@ impl Binder<'_> {
             for value in &mut values {
                 let id = self.allocate_column(true);
                 aggregates.push((id, build_aggregate(AggregateKind::Min.into(), vec![value.expression.take()])));
-                value.expression = check_row_count(row_count, id);
+                value.expression = check_row_count(row_count, self.read_column(id, value.scalar_type)?.expression);
             }
             node = node.apply(Operator::Reduce { keys: Vec::new(), aggregates });
         } else {
@@ -326,16 +332,17 @@ impl Binder<'_> {
             .push(Step::Subquery(node.apply(Operator::Reduce { keys: Vec::new(), aggregates }), Vec::new()));
         let empty_array = ScalarExpr::new_call(Function::MakeArray, Vec::new());
         let array_type: ScalarType = column.scalar_type.to_array()?;
-        Ok(Typed::new(ScalarExpr::Coalesce(vec![ScalarExpr::Column(id), empty_array]), array_type))
+        let array = self.read_column(id, array_type)?.expression;
+        Ok(Typed::new(ScalarExpr::Coalesce(vec![array, empty_array]), array_type))
     }
 }
 
-/// Returns the column `value`, or error 21000 if the column `row_count` exceeds one.
-fn check_row_count(row_count: usize, value: usize) -> ScalarExpr {
+/// Returns `value`, or error 21000 if the column `row_count` exceeds one.
+fn check_row_count(row_count: usize, value: ScalarExpr) -> ScalarExpr {
     let message = "more than one row returned by a subquery used as an expression";
     ScalarExpr::new_if(
         ScalarExpr::new_comparison(Comparison::Gt, ScalarExpr::Column(row_count), ScalarExpr::new_literal(1i64)),
         ScalarExpr::Error(SqlError::new(tidemark_repr::SqlState::CARDINALITY_VIOLATION, message)),
-        ScalarExpr::Column(value),
+        value,
     )
 }

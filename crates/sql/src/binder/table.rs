@@ -1,7 +1,7 @@
 //! `CREATE TABLE` and `ADD COLUMN`.
 
 use tidemark_catalog::{
-    CatalogOp, Check, Item, ItemKind, StoredExpr, Table, check_column_count, check_partition_count,
+    CatalogOp, Check, Item, ItemKind, Privilege, StoredExpr, Table, check_column_count, check_partition_count,
 };
 use tidemark_expr::ScalarExpr;
 use tidemark_repr::{Column, Row, ScalarType, SqlError, SqlResult, SqlState};
@@ -115,6 +115,10 @@ impl Binder<'_> {
             retain_history_ms: definition.retain_history_ms,
         };
         set_key(&mut table, definition)?;
+        // PostgreSQL looks the new table up by name to create the index of its key.
+        if table.hidden_key.is_none() {
+            self.check_schema_privilege(&name.schema, Privilege::Usage)?;
+        }
         if let Some((names, partition_count)) = &definition.partitioning {
             set_partitioning(&mut table, names, *partition_count)?;
         }

@@ -89,7 +89,7 @@ impl Binder<'_> {
             frame.window_steps.push(Step::Window(window));
             self.count_relation()?;
         }
-        Ok(Typed::new(ScalarExpr::Column(id), scalar_type))
+        self.read_column(id, scalar_type)
     }
 
     fn bind_frame_offsets(&mut self, function: WindowExpr, spec: &WindowSpec) -> SqlResult<WindowExpr> {
@@ -192,12 +192,12 @@ impl Binder<'_> {
         let (mut bound, mut columns) =
             self.bind_in_clause(inner_clause, |binder| binder.bind_table_call(&call.name, &call.arguments, false))?;
         let value = if columns.len() == 1 {
-            Typed::new(ScalarExpr::Column(bound.columns[0]), columns.swap_remove(0).scalar_type)
+            self.read_column(bound.columns[0], columns.swap_remove(0).scalar_type)?
         } else {
             let id = self.allocate_column(true);
             bound.record = Some(id);
             self.record_fields.insert(id, columns);
-            Typed::new(ScalarExpr::Column(id), ScalarType::Record)
+            self.read_column(id, ScalarType::Record)?
         };
         self.get_frame().steps.push(Step::TableFunction(bound));
         Ok(value)

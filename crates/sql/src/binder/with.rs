@@ -26,8 +26,9 @@ enum Definition {
     Shared { id: LocalId, sources: Vec<ColumnId>, columns: Vec<Column>, key: Option<Vec<usize>>, order: RowOrder },
     /// A correlated query, which is bound again at each reference in the first `frame_count` frames.
     Correlated { table: Rc<ast::CommonTable>, is_recursive: bool, frame_count: usize, is_volatile: bool },
-    /// Inside the recursive term, one row of the previous iteration.
-    WorkingRow(Vec<ScopeColumn>),
+    /// Inside the recursive term, one row of the previous iteration. With `has_nested_reader`, a `WITH` query of the term
+    /// reads it. As in PostgreSQL, that query may then appear several times and at any position.
+    WorkingRow { columns: Vec<ScopeColumn>, has_nested_reader: bool },
     /// A query under `WITH RECURSIVE` whose columns are not known yet.
     Incomplete,
     /// A query under `WITH RECURSIVE` that follows the one being bound. It hides a table of the same name.
@@ -52,14 +53,18 @@ impl Binder<'_> {
                 return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
             }
             self.count_relation()?;
+            let earlier_counts = self.list_reference_counts();
             let (mut node, columns) =
                 if with.is_recursive { self.bind_recursive_table(table)? } else { self.bind_common_table(table)? };
             let definition = if node.is_correlated() {
+                self.defer_references(earlier_counts);
                 Definition::Correlated {
                     table: Rc::new(table.clone()),
                     is_recursive: with.is_recursive,
                     frame_count: self.frames.len(),
-                    is_volatile: node.has_scalar(ScalarExpr::is_volatile),
+                    // Earlier releases did not look into views and `VALUES`, and their definitions must stay valid.
+                    is_volatile: node.has_scalar(ScalarExpr::is_volatile)
+                        || (!self.stored.is_existing_view && node.is_volatile()),
                 }
             } else {
                 let key = find_key_indexes(&node, &columns);
@@ -72,6 +77,23 @@ impl Binder<'_> {
             self.common_tables.push(CommonTable { name, definition, reference_count: 0 });
         }
         Ok(())
+    }
+
+    fn list_reference_counts(&self) -> Vec<usize> {
+        self.common_tables.iter().map(|table| table.reference_count).collect()
+    }
+
+    /// Discounts the references that a correlated definition has added to `earlier_counts`, because each of its instances
+    /// makes them again. A recursive reference instead counts only in the definition.
+    fn defer_references(&mut self, earlier_counts: Vec<usize>) {
+        for (table, earlier_count) in self.common_tables.iter_mut().zip(earlier_counts) {
+            match &mut table.definition {
+                Definition::WorkingRow { has_nested_reader, .. } => {
+                    *has_nested_reader |= table.reference_count > earlier_count
+                }
+                _ => table.reference_count = earlier_count,
+            }
+        }
     }
 
     fn describe_columns(&self, columns: &[ScopeColumn]) -> Vec<Column> {
@@ -127,7 +149,8 @@ impl Binder<'_> {
         }
         let working = self.allocate_scope_columns(&working);
         self.derived_names.copy_collations(&list_ids(&initial.columns), &list_ids(&working));
-        self.common_tables[index].definition = Definition::WorkingRow(working.clone());
+        self.common_tables[index].definition =
+            Definition::WorkingRow { columns: working.clone(), has_nested_reader: false };
         let step = self.bind_body(terms[1], &[])?;
         match self.common_tables[index].reference_count {
             0 => return Ok(None),
@@ -138,11 +161,16 @@ impl Binder<'_> {
         check_recursive_types(&working, &columns)?;
         let working_columns = list_ids(&working);
         let mut working_table = None;
-        if !self.is_inferring_types && !is_linear(&terms[1].0, &working_columns.iter().copied().collect(), !is_all) {
+        let working_set = ColumnSet::from_iter(working_columns.iter().copied());
+        let has_nested_reader =
+            matches!(self.common_tables[index].definition, Definition::WorkingRow { has_nested_reader: true, .. });
+        // `UNION` does not remove the duplicates of a row if a volatile function has made them differ.
+        let is_distinct = !is_all && !terms[1].0.is_volatile();
+        if !self.is_inferring_types && (has_nested_reader || !is_linear(&terms[1].0, &working_set, is_distinct)) {
             let id = *working_table.insert(self.lowering.allocate_local_id());
             let plan = RelationExpr::LocalGet { id, arity: working_columns.len() };
             let table = Node::new_leaf(plan, working_columns.clone(), None);
-            if !replace_working_row(&mut terms[1].0, &working_columns.iter().copied().collect(), &table) {
+            if !replace_working_row(&mut terms[1].0, &working_set, &table, has_nested_reader) {
                 let requirement = "must not appear within an aggregate, a subquery, an outer join, INTERSECT or EXCEPT";
                 return Err(build_recursion_error(&alias.name, requirement));
             }
@@ -177,14 +205,20 @@ impl Binder<'_> {
             Definition::Correlated { table, is_recursive, frame_count, .. } => {
                 let (inner_frames, later_tables) =
                     (self.frames.split_off(frame_count), self.common_tables.split_off(index));
+                let earlier_counts = self.list_reference_counts();
                 let (node, columns) =
                     if is_recursive { self.bind_recursive_table(&table)? } else { self.bind_common_table(&table)? };
+                for (other, earlier_count) in self.common_tables.iter_mut().zip(earlier_counts) {
+                    if matches!(other.definition, Definition::WorkingRow { .. }) {
+                        other.reference_count = earlier_count;
+                    }
+                }
                 self.frames.extend(inner_frames);
                 self.common_tables.extend(later_tables);
                 let node = if table.reference_count > 1 { node.keep_tie_breakers(&list_ids(&columns)) } else { node };
                 Ok(Some((node, columns)))
             }
-            Definition::WorkingRow(working) => {
+            Definition::WorkingRow { columns: working, has_nested_reader } => {
                 let (mut columns, mut values) = (Vec::new(), Vec::new());
                 for column in working {
                     self.record_reference(column.id, column.scalar_type)?;
@@ -193,7 +227,14 @@ impl Binder<'_> {
                     values.push((id, ScalarExpr::Column(column.id)));
                     columns.push(ScopeColumn { id, ..column });
                 }
-                Ok(Some((Node::new_unit().map(values), columns)))
+                // In a subquery, the key of the unit would claim one row, and `EXISTS` would remove a map at the root.
+                let node = match has_nested_reader {
+                    true => {
+                        Node::new_leaf(RelationExpr::new_unit(), Vec::new(), None).map(values).apply(Operator::Barrier)
+                    }
+                    false => Node::new_unit().map(values),
+                };
+                Ok(Some((node, columns)))
             }
             Definition::Incomplete => Err(build_recursion_error(name, "must appear in the second term of a UNION")),
         }
@@ -218,21 +259,26 @@ fn check_recursive_types(working: &[ScopeColumn], overall: &[Column]) -> SqlResu
 
 /// Makes `term` read `table` instead of one row of the `working` columns. Returns false if PostgreSQL does not allow
 /// a recursive reference at that position.
-fn replace_working_row(term: &mut Node, working: &ColumnSet, table: &Node) -> bool {
+fn replace_working_row(term: &mut Node, working: &ColumnSet, table: &Node, allows_any_position: bool) -> bool {
     let reads_working = |node: &Node| !node.list_free_columns().is_disjoint(working);
     if !reads_working(term) {
         return true;
     }
-    match term {
+    let is_allowed = match term {
         Node::Unary { input, operator: Operator::Map(_) } if !reads_working(input) => {
             **input = table.clone();
-            true
+            return true;
         }
-        Node::Unary { operator: Operator::Reduce { aggregates, .. }, .. } if !aggregates.is_empty() => false,
+        Node::Unary { operator: Operator::Reduce { aggregates, .. }, .. } => aggregates.is_empty(),
         Node::Unary { operator: Operator::Threshold, .. } | Node::Join { kind: JoinKind::Full, .. } => false,
-        Node::Join { kind, right, .. } if *kind != JoinKind::Inner && reads_working(right) => false,
-        _ => term.list_inputs_mut().into_iter().all(|input| replace_working_row(input, working, table)),
-    }
+        Node::Join { kind, right, .. } => *kind == JoinKind::Inner || !reads_working(right),
+        _ => true,
+    };
+    (is_allowed || allows_any_position)
+        && term
+            .list_inputs_mut()
+            .into_iter()
+            .all(|input| replace_working_row(input, working, table, allows_any_position))
 }
 
 /// Returns whether the result of `term` for a table is the union of its results for each `working` row.

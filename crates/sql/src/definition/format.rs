@@ -1,16 +1,22 @@
 //! The text of `SHOW CREATE`.
 
 use tidemark_catalog::{
-    Catalog, DEFAULT_SCHEMA, Item, ItemKind, ViewEnvironment, ViewInput, format_name, format_options, format_retention,
+    Catalog, DEFAULT_SCHEMA, Item, ItemKind, ViewEnvironment, ViewInput, format_create_table, format_name,
+    format_options, format_retention,
 };
 use tidemark_expr::quote_identifier;
 
 use super::environment::{find_view_source, has_local_time};
 use crate::ast::ObjectName;
+use crate::binder::add_literal_offsets;
 use crate::parser::Mentions;
 
-/// Returns the text of `SHOW CREATE`. That of a view gives the same rows in every `TimeZone`.
+/// Returns the text of `SHOW CREATE`. It has the same meaning in every `TimeZone`.
 pub(crate) fn format_definition(catalog: &Catalog, item: &Item) -> String {
+    if let Some(table) = item.as_table() {
+        let rewritten = add_literal_offsets(catalog, item, table);
+        return if rewritten == *table { item.create_sql.clone() } else { format_create_table(item, &rewritten) };
+    }
     let Some((query_sql, environment)) = find_view_source(catalog, item) else { return item.create_sql.clone() };
     let options = format_options(list_view_options(catalog, item, query_sql, &environment));
     let name = format!("{} ({})", format_name(&item.name), item.format_columns(0..item.get_columns().len()));

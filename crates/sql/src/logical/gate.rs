@@ -79,7 +79,7 @@ pub(crate) fn bind_gate(join: &mut RelationExpr, [left_id, gate_id]: [LocalId; 2
     *join = RelationExpr::Let { id: left_id, value: left_value, body: Box::new(body) };
 }
 
-fn reads_binding(plan: &RelationExpr, id: LocalId) -> bool {
+pub(super) fn reads_binding(plan: &RelationExpr, id: LocalId) -> bool {
     matches!(plan, RelationExpr::LocalGet { id: other, .. } if *other == id)
         || plan.list_inputs().into_iter().any(|input| reads_binding(input, id))
 }

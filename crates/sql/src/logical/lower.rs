@@ -13,6 +13,7 @@ use tidemark_expr::{
 };
 use tidemark_repr::{SqlError, SqlResult, TimeZone};
 
+use super::volatile::repeat_for_domain;
 use super::{AggregateExpr, ColumnId, ColumnSet, Node, Operator, Recursive, TopK, Window, reads_any};
 
 /// Far from the identifiers that the binder allocates upward from zero, and from those of representations.
@@ -214,12 +215,18 @@ impl Lowering {
     }
 
     fn lower_node(&mut self, node: Node, domain: Option<&Domain>) -> SqlResult<Lowered> {
-        let is_shared = |_: &&Domain| !node.is_correlated() && !node.has_scalar(ScalarExpr::is_volatile);
+        let is_shared = |_: &&Domain| !node.is_correlated() && !node.is_volatile();
         if let Some(domain) = domain.filter(is_shared) {
             return Ok(domain.build_get().join_cross(self.lower_node(node, None)?));
         }
         match node {
-            Node::Leaf { plan, columns, .. } => Ok(Lowered::new(*plan, &columns)),
+            Node::Leaf { plan, columns, .. } => {
+                let plan = match domain {
+                    Some(domain) => repeat_for_domain(*plan, domain.build_get().plan),
+                    None => *plan,
+                };
+                Ok(Lowered::new(plan, &prepend_domain(domain, &columns)))
+            }
             Node::Unary { input, operator: Operator::Shared(id) } => self.lower_shared_input(id, *input, domain),
             Node::Unary { input, operator } => lower_operator(self.lower_node(*input, domain)?, operator, domain),
             Node::Join { kind: JoinKind::Full, left, right, on } => self.lower_full_join(*left, *right, on, domain),
@@ -359,8 +366,10 @@ impl Lowering {
         mut on: Vec<ScalarExpr>,
     ) -> SqlResult<Lowered> {
         let free = right.list_free_columns();
-        let is_volatile = right.has_scalar(ScalarExpr::is_volatile);
-        if free.is_empty() || (!is_volatile && has_only_correlated_filters(&right, &free)) {
+        let is_volatile = right.is_volatile();
+        // PostgreSQL also turns `LATERAL` and `EXISTS` over a volatile view into joins, which can evaluate it once.
+        let is_repeated = is_volatile && (kind == JoinKind::Left || right.has_scalar(ScalarExpr::is_volatile));
+        if free.is_empty() || (!is_repeated && has_only_correlated_filters(&right, &free)) {
             extract_correlated_filters(&mut right, &free, &mut on);
             let right = self.lower_node(right, None)?;
             return self.join_with_gate(kind, left, right, &[], on);

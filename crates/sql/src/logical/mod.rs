@@ -9,6 +9,7 @@ pub(crate) mod gate;
 mod keys;
 mod lower;
 pub(crate) mod ties;
+mod volatile;
 
 use std::collections::BTreeSet;
 

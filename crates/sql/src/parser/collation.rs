@@ -10,7 +10,7 @@ use crate::ast::Expr;
 const ASCII_COLLATIONS: [&str; 3] = ["C", "POSIX", "ucs_basic"];
 
 /// The numbers of `COLLATE` clauses so far.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct CollationCounts {
     ascii: usize,
     default: usize,
@@ -98,8 +98,11 @@ impl Parser<'_> {
     /// Parses a sort key, whose collation no other expression inherits.
     pub(super) fn parse_sort_expression(&mut self) -> SqlResult<Expr> {
         let earlier_counts = self.collation_counts;
-        let expression = self.parse_expression();
-        self.collation_counts = earlier_counts;
-        expression
+        let expression = self.parse_expression()?;
+        let has_clause = std::mem::replace(&mut self.collation_counts, earlier_counts) != earlier_counts;
+        Ok(match expression {
+            Expr::Column { relation: None, name } if has_clause => Expr::CollatedColumn(name),
+            other => other,
+        })
     }
 }

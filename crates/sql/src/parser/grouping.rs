@@ -32,6 +32,13 @@ impl Parser<'_> {
             sets = multiply_sets(std::mem::take(&mut sets), parser.parse_grouping_element(&mut expressions)?)?;
             Ok(())
         })?;
+        // A stored view can select the fields of a key `ROW(...)`. With one set, they form the same groups.
+        if self.is_stored && sets.len() == 1 {
+            let list_fields = |key| if let Expr::Row(fields) = key { fields } else { Vec::new() };
+            let fields = expressions.clone().into_iter().flat_map(list_fields);
+            expressions.extend(fields.filter(|field| !matches!(field, Expr::Number(_) | Expr::String(_) | Expr::Null)));
+            sets[0] = (0..expressions.len()).collect();
+        }
         Ok(GroupBy { expressions, sets })
     }
 
@@ -56,12 +63,22 @@ impl Parser<'_> {
         units.into_iter().try_fold(vec![Vec::new()], |sets, unit| multiply_sets(sets, vec![unit, Vec::new()]))
     }
 
+    /// Returns whether the next tokens are `ROW(...)`, alone in any number of parentheses.
+    fn is_at_explicit_row(&self) -> bool {
+        let depth = (0..).take_while(|distance| self.peek_at(*distance) == "(").count();
+        self.peek_at(depth) == "row" && self.peek_at(depth + 1) == "(" && {
+            let end = (self.get_token(depth + 1).value as usize).saturating_sub(self.index);
+            (end..=end + depth).all(|distance| self.peek_at(distance) == ")")
+        }
+    }
+
     /// Parses an expression or a parenthesized list, appends it to `expressions` and returns its indexes.
     fn parse_grouping_unit(&mut self, expressions: &mut Vec<Expr>) -> SqlResult<Vec<usize>> {
         let first = expressions.len();
         if !self.accept_all(&["(", ")"]) {
+            let is_explicit_row = self.is_at_explicit_row();
             match self.parse_expression()? {
-                Expr::Row(fields) => expressions.extend(fields),
+                Expr::Row(fields) if !is_explicit_row => expressions.extend(fields),
                 expression => expressions.push(expression),
             }
         }

@@ -1,7 +1,9 @@
 //! The names and strings that occur in a text, whatever their role in its grammar.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
+use super::lexer::{Tokens, tokenize};
 use super::{TokenKind, parse_completely, parse_object_name};
 use crate::ast::ObjectName;
 
@@ -37,4 +39,11 @@ impl Mentions {
         });
         result.unwrap_or_default()
     }
+}
+
+/// Returns the byte range and the value of each string literal of `text`, which the parser has accepted before.
+pub(crate) fn list_string_literals(text: &str) -> Vec<(Range<usize>, String)> {
+    let Ok(Tokens { tokens, strings }) = tokenize(text) else { return Vec::new() };
+    let literals = tokens.iter().filter(|token| token.kind == TokenKind::String);
+    literals.map(|token| (token.start as usize..token.end as usize, strings[token.value as usize].clone())).collect()
 }

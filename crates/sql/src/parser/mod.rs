@@ -19,7 +19,7 @@ mod view;
 mod write;
 
 use lexer::{Token, TokenKind, Tokens};
-pub(crate) use mentions::Mentions;
+pub(crate) use mentions::{Mentions, list_string_literals};
 use tidemark_catalog::DATABASE_NAME;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 

@@ -216,7 +216,7 @@ impl Parser<'_> {
     fn parse_select(&mut self) -> SqlResult<Box<Select>> {
         let mut select = Box::<Select>::default();
         if self.accept_all(&["distinct", "on"]) {
-            select.distinct_on = self.parse_parenthesized_list(Self::parse_expression)?;
+            select.distinct_on = self.parse_parenthesized_list(Self::parse_sort_expression)?;
         } else {
             select.is_distinct = !self.accept("all") && self.accept("distinct");
         }

@@ -8,6 +8,7 @@ mod connections;
 mod ddl_transactions;
 mod hidden_rows;
 mod identifiers;
+mod ownership;
 mod passwords;
 mod replaced_views;
 mod revocation;
@@ -15,6 +16,7 @@ mod roles;
 mod settings;
 mod statistics;
 mod stored_definitions;
+mod table_definitions;
 mod view_privileges;
 
 use common::{TestCluster, query_error};

@@ -139,6 +139,41 @@ async fn volatile_functions_are_called_once_for_each_row() {
 }
 
 #[tokio::test]
+async fn equal_values_that_differ_get_their_own_results() {
+    compare_script("equal_values.sql").await;
+}
+
+#[tokio::test]
+async fn a_collated_sort_key_is_an_input_column() {
+    compare_script("collated_sort_keys.sql").await;
+}
+
+#[tokio::test]
+async fn a_correlated_subquery_evaluates_a_volatile_view_for_each_row() {
+    compare_script("volatile_views.sql").await;
+}
+
+#[tokio::test]
+async fn parameters_subqueries_and_rows_are_group_keys() {
+    compare_script("group_key_forms.sql").await;
+}
+
+#[tokio::test]
+async fn filters_joins_and_limits_guard_the_subqueries_of_a_select_list() {
+    compare_script("filtered_subqueries.sql").await;
+}
+
+#[tokio::test]
+async fn a_column_probe_does_not_run_its_query() {
+    compare_script("column_probes.sql").await;
+}
+
+#[tokio::test]
+async fn a_recursive_term_reads_its_table_through_a_nested_with() {
+    compare_script("nested_recursive_references.sql").await;
+}
+
+#[tokio::test]
 async fn window_values_keep_their_padding() {
     compare_script("window_padding.sql").await;
 }

@@ -1,0 +1,53 @@
+//! The owner of an index, and the schema privileges that an owner needs.
+
+use tidemark_conformance::ScratchPostgres;
+
+use crate::common::TestCluster;
+use crate::{assert_same_results, connect_as, connect_to};
+
+/// Runs each statement as its role on both servers. `builder` is a member of `keeper`, which owns `yard.gates`.
+async fn compare_statements(statements: &[(&str, &str)]) {
+    let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
+    let reference = connect_to(&postgres.get_url()).await;
+    let setup = [
+        ("postgres", "CREATE USER keeper; CREATE USER builder IN ROLE keeper; CREATE SCHEMA yard"),
+        ("postgres", "GRANT ALL ON SCHEMA yard TO keeper"),
+        ("keeper", "CREATE TABLE yard.gates (id int, name text)"),
+    ];
+    for (user, sql) in setup.iter().chain(statements) {
+        reference.batch_execute(&format!("SET ROLE {user}")).await.unwrap();
+        assert_same_results(&connect_as(&cluster, user).await, &reference, &[sql]).await;
+    }
+}
+
+#[tokio::test]
+async fn an_index_belongs_to_the_owner_of_its_table() {
+    compare_statements(&[
+        ("builder", "CREATE INDEX by_id ON yard.gates (id)"),
+        ("postgres", "CREATE INDEX by_name ON yard.gates (name)"),
+        ("postgres", "GRANT USAGE ON SCHEMA yard TO PUBLIC; REVOKE keeper FROM builder"),
+        ("builder", "DROP INDEX yard.by_id -- fails"),
+        ("postgres", "DROP ROLE builder"),
+        ("keeper", "DROP INDEX yard.by_id, yard.by_name"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn an_owner_needs_privileges_on_the_schema() {
+    compare_statements(&[
+        ("keeper", "CREATE INDEX by_id ON yard.gates (id)"),
+        ("postgres", "REVOKE CREATE ON SCHEMA yard FROM keeper"),
+        ("keeper", "CREATE INDEX ON yard.gates (name) -- fails"),
+        ("keeper", "ALTER TABLE yard.gates ADD width int"),
+        ("postgres", "GRANT CREATE ON SCHEMA yard TO keeper; REVOKE USAGE ON SCHEMA yard FROM keeper"),
+        ("keeper", "CREATE INDEX ON yard.gates (name) -- fails"),
+        ("keeper", "CREATE TABLE yard.lanes (id int PRIMARY KEY) -- fails"),
+        ("keeper", "CREATE TABLE yard.lanes (id int)"),
+        ("keeper", "ALTER TABLE yard.gates ADD height int -- fails"),
+        ("keeper", "GRANT SELECT ON yard.gates TO PUBLIC -- fails"),
+        ("keeper", "DROP INDEX yard.by_id -- fails"),
+        ("keeper", "DROP TABLE yard.gates -- fails"),
+    ])
+    .await;
+}

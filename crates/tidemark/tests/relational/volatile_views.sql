@@ -1,0 +1,33 @@
+CREATE TABLE t (id int PRIMARY KEY, k int NOT NULL);
+CREATE VIEW tokens AS SELECT id, k, gen_random_uuid()::text AS token FROM t;
+CREATE VIEW totals AS SELECT count(*) AS id, 1 AS k, max(token) AS token FROM tokens;
+CREATE VIEW empty_totals AS SELECT count(*) AS id, max(token) AS token FROM tokens WHERE token = '';
+CREATE VIEW grouped AS SELECT sum(id) AS id, k, max(token) AS token FROM tokens GROUP BY k;
+CREATE VIEW ranked AS SELECT rank() OVER (PARTITION BY k ORDER BY id) AS id, k, token FROM tokens ORDER BY 1 DESC LIMIT 2;
+CREATE VIEW joined AS SELECT b.id, a.k, token FROM tokens a JOIN t USING (id) LEFT JOIN t b ON b.id = a.id + 1 AND b.id > a.k + 1;
+CREATE VIEW full_joined AS SELECT b.id, 1 AS k, token FROM tokens a FULL JOIN t b ON b.id = a.id + 1 AND b.id > a.k + 1;
+CREATE VIEW nested AS SELECT (SELECT count(*) FROM t WHERE id < a.id) AS id, k, token FROM tokens a;
+CREATE VIEW combined AS SELECT generate_series(k, 2) AS id, k, token FROM tokens UNION SELECT 9, 1, 'x' EXCEPT SELECT 0, 0, '';
+CREATE VIEW shared AS WITH w AS MATERIALIZED (TABLE tokens) TABLE w;
+-- views: on
+SELECT k FROM t;
+INSERT INTO t SELECT g, 1 FROM generate_series(1, 12) g;
+-- views: off
+SELECT count(DISTINCT (SELECT token FROM tokens WHERE id = o.k)) FROM t o;
+SELECT count(DISTINCT (SELECT max(u::text) FROM (VALUES (gen_random_uuid()), (NULL)) v (u) WHERE o.k = 1)) FROM t o;
+SELECT count(*), sum(s.id), count(DISTINCT token) FROM t o, LATERAL (SELECT * FROM tokens WHERE k = o.k LIMIT 99) s;
+SELECT count(*), sum(s.id), count(DISTINCT token) FROM t o, LATERAL (SELECT * FROM totals WHERE k = o.k LIMIT 99) s;
+SELECT count(*), sum(s.id), count(DISTINCT token) FROM t o, LATERAL (SELECT * FROM empty_totals WHERE id < o.k LIMIT 99) s;
+SELECT count(*), sum(s.id), count(DISTINCT token) FROM t o, LATERAL (SELECT * FROM grouped WHERE k = o.k LIMIT 99) s;
+SELECT count(*), sum(s.id) FROM t o, LATERAL (SELECT * FROM ranked WHERE k = o.k AND token > '' LIMIT 99) s;
+SELECT count(*), sum(s.id), count(token) FROM t o, LATERAL (SELECT * FROM joined WHERE k = o.k LIMIT 99) s;
+SELECT count(*), sum(s.id), count(token) FROM t o, LATERAL (SELECT * FROM full_joined WHERE k = o.k LIMIT 99) s;
+SELECT count(*), sum(s.id), count(DISTINCT token) FROM t o, LATERAL (SELECT * FROM nested WHERE k = o.k LIMIT 99) s;
+SELECT count(*), sum(s.id), count(token) FROM t o, LATERAL (SELECT * FROM combined WHERE k = o.k LIMIT 99) s;
+SELECT count(*), sum(s.id), count(DISTINCT token) FROM t o, LATERAL (SELECT * FROM shared WHERE k = o.k LIMIT 99) s;
+SELECT count(DISTINCT (SELECT (SELECT token FROM tokens LIMIT 1) WHERE o.k = 1)) FROM t o;
+SELECT count(DISTINCT u) FROM t o, LATERAL (WITH a AS (SELECT gen_random_uuid() u WHERE o.k = 1), b AS (TABLE a) TABLE b) s;
+INSERT INTO t SELECT g, 1 FROM generate_series(13, 300) g;
+SELECT count(*) FILTER (WHERE id IN (SELECT id FROM tokens ORDER BY token LIMIT 150)) FROM t;
+SELECT count(*) FILTER (WHERE id IN (SELECT id FROM t ORDER BY random() LIMIT 150)) FROM t;
+WITH RECURSIVE r (n, u) AS (VALUES (1, 'a'), (1, 'b') UNION SELECT n + 1, gen_random_uuid()::text FROM (SELECT DISTINCT n FROM r) d WHERE n < 3) SELECT n FROM r;

@@ -1,0 +1,17 @@
+# W88: three forms of GROUP BY differ from PostgreSQL
+
+**Found by** the third tester of the clients (`group_key_differences.py`).
+
+**How it showed.** `ROWS $1 PRECEDING` gave XX000 if `$1` was also a key. `HAVING` that repeated a correlated subquery of `GROUP BY` gave
+42803. `ROLLUP (ROW(a, b))` labelled its total `(,)` instead of NULL.
+
+**Cause.** The rewrite to keys replaced the frame's offset with a column. Only whole items of the select list were matched with keys by
+their syntax, and a second binding of a subquery has other columns. The parser flattened `ROW(...)` like a list in parentheses.
+
+**Fix.** An expression without columns and volatile calls is never replaced. Every expression above the grouping is matched with the keys
+that have a subquery. That was first done for grouping sets too, but PostgreSQL 15 evaluates `1 + (subquery)` again there, so that it is not
+NULL in a total; those queries are bound as before. An explicit `ROW` is one key.
+
+**Cost.** As in PostgreSQL, `SELECT a ... GROUP BY ROW(a, b)` gives 42803. A stored view may still do that, except with grouping sets.
+
+**Test.** `parameters_subqueries_and_rows_are_group_keys` (relational).
