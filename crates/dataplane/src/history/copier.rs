@@ -240,7 +240,7 @@ impl ArchiveCopier {
 }
 
 /// Returns the sum of each update's hash times its diff, which depends neither on their order nor on consolidation.
-async fn compute_checksum(batches: Vec<UpdateBatch>) -> u64 {
+pub async fn compute_checksum(batches: Vec<UpdateBatch>) -> u64 {
     fn hash_update(value: impl Hash, diff: Diff) -> u64 {
         let mut hasher = DefaultHasher::new();
         value.hash(&mut hasher);

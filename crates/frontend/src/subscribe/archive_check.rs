@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use tidemark_catalog::Catalog;
 use tidemark_dataflow::Source;
+use tidemark_dataplane::compute_checksum;
 use tidemark_protocol::stream::StreamStart;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 
@@ -51,24 +52,4 @@ async fn sum_updates(
         (checksum, upper) = (checksum.wrapping_add(compute_checksum(batches).await), advance.upper);
     }
     Ok(checksum)
-}
-
-use std::hash::{DefaultHasher, Hash, Hasher};
-use tidemark_repr::{Diff, UpdateBatch, work};
-use tidemark_runtime::pool::{self, Priority};
-async fn compute_checksum(batches: Vec<UpdateBatch>) -> u64 {
-    fn hash_update(value: impl Hash, diff: Diff) -> u64 {
-        let mut hasher = DefaultHasher::new();
-        value.hash(&mut hasher);
-        hasher.finish().wrapping_mul(diff as u64)
-    }
-    let sum_hashes = move || {
-        let hashes = batches.iter().flat_map(|batch| {
-            work::charge_rows(batch.rows.len());
-            let rows = batch.rows.iter().map(|(row, diff)| hash_update(row.as_bytes(), diff));
-            rows.chain(batch.errors.iter().map(|(error, diff)| hash_update(error, *diff)))
-        });
-        hashes.fold(0, u64::wrapping_add)
-    };
-    pool::run_job(Priority::Background, sum_hashes).await
 }
