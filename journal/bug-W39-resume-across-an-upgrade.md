@@ -20,6 +20,7 @@ upgrade, which has no single time.
 
 **Later cases.** The journal of W73 has the restored deployment, and the subscription whose `UP TO` is just before the recorded time.
 
-**Left open.** By reading, not reproduced: a filter that only the new build folds to true leaves a plan of table columns, whose resume is accepted.
+A filter that the new build folds to true left a plan of table columns, whose resume was accepted although the earlier build can have evaluated it
+differently. That test now uses the plan before the optimizer.
 
 **Tests.** `format_2::only_stored_values_are_followed_across_the_upgrade` (disk_format) and `lineage::tests::only_a_change_of_the_results_version_is_an_upgrade`.

@@ -22,6 +22,7 @@ use tidemark_sql::{BindContext, BoundStatement, Footprint, Plan, Statement};
 use crate::protocol::CommandTag;
 use crate::security::hash_passwords;
 use crate::statement_cache::ScriptAccount;
+use crate::subscribe::is_table_projection;
 
 /// The plans kept per statement, for different users, search paths and parameter types.
 const MAX_VARIANT_COUNT: usize = 8;
@@ -124,6 +125,8 @@ pub struct Compiled {
     pub privileges: RequiredPrivileges,
     /// The definitions that must be in effect at the statement's timestamp.
     pub definitions: UsedDefinitions,
+    /// Whether it is a subscription to columns of one table even without the optimizer, which can remove a constant filter.
+    pub is_table_projection: bool,
     /// The text for `pg_stat_activity`.
     pub activity_text: Arc<str>,
     /// The catalog for which the plan was last found valid. It is compared by address, because uncommitted DDL creates
@@ -143,6 +146,7 @@ impl Compiled {
             dependencies: BTreeSet::new(),
             privileges: RequiredPrivileges::new(),
             definitions: UsedDefinitions::default(),
+            is_table_projection: false,
             activity_text: Arc::default(),
             catalog: ArcSwapWeak::new(Weak::new()),
             footprint: None,
@@ -316,6 +320,8 @@ impl Compiler<'_> {
         {
             activity_text = ddl.tag;
         }
+        let is_table_projection =
+            matches!(&bound.plan, Plan::Subscribe(plan) if is_table_projection(&plan.relation, self.catalog));
         let mut action = self.compile_plan(bound.plan)?;
         let named_relations = bound.privileges.iter().map(|(id, _)| *id);
         match &mut action {
@@ -330,6 +336,7 @@ impl Compiler<'_> {
             dependencies: bound.dependencies,
             privileges: bound.privileges,
             definitions: bound.definitions,
+            is_table_projection,
             activity_text: activity_text.into(),
             catalog: ArcSwapWeak::new(Arc::downgrade(self.catalog)),
             footprint: bound.footprint,

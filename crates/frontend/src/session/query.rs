@@ -277,7 +277,8 @@ impl Session {
         let lineage = self.frontend.node.control.watch_lineage();
         let upgraded_at = as_of.and_then(|_| find_upgrade_after(timestamp, &lineage.borrow(), &catalog));
         if as_of.is_some() && !plan.with_snapshot {
-            check_resume_time(&plan.relation, timestamp, &lineage.borrow(), &catalog)?;
+            let is_table_projection = compiled.get_row_source().is_table_projection;
+            check_resume_time(&plan.relation, is_table_projection, timestamp, &lineage.borrow(), &catalog)?;
         }
         if let Some(upgraded_at) = upgraded_at {
             check_archived_views(&plan.relation, timestamp, up_to, upgraded_at, &catalog)?;

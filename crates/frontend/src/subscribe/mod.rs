@@ -35,7 +35,9 @@ use self::envelope::Envelope;
 use self::evaluation::Evaluation;
 use self::input::InputStream;
 use self::position::wait_until_in_lineage;
-pub use self::position::{check_archived_views, check_position, check_resume_time, find_upgrade_after};
+pub use self::position::{
+    check_archived_views, check_position, check_resume_time, find_upgrade_after, is_table_projection,
+};
 use self::sequencer::{Event, Sequencer};
 use crate::security::access::ReadAccess;
 use crate::server::Frontend;

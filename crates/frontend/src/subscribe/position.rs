@@ -54,12 +54,13 @@ pub fn check_position(
 /// Fails with 72000 if a subscriber of `relation` can hold other rows for the time `as_of` than this history has.
 pub fn check_resume_time(
     relation: &RelationExpr,
+    is_table_projection: bool,
     as_of: Timestamp,
     lineage: &Lineage,
     catalog: &Catalog,
 ) -> SqlResult<()> {
     let is_other_build = lineage.is_before_first_epoch(as_of) || lineage.find_upgrade_after(as_of).is_some();
-    if is_other_build && !is_table_projection(relation, catalog) {
+    if is_other_build && !is_table_projection {
         let message = format!("timestamp {as_of} precedes an upgrade that can have changed the result of the query");
         return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a snapshot."));
     }
@@ -108,7 +109,7 @@ pub fn check_archived_views(
 }
 
 /// Returns whether `relation` has only stored values, which are the same in every build.
-fn is_table_projection(relation: &RelationExpr, catalog: &Catalog) -> bool {
+pub fn is_table_projection(relation: &RelationExpr, catalog: &Catalog) -> bool {
     match relation {
         RelationExpr::Get { collection, .. } => {
             catalog.get_item(*collection).is_some_and(|item| item.as_table().is_some())

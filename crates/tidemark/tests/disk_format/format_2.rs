@@ -66,11 +66,19 @@ async fn only_stored_values_are_followed_across_the_upgrade() {
     cluster.crash_and_restart();
     let client = cluster.connect(0).await;
     let computed = "(SELECT weight + 1 FROM past.loads)";
-    for query in [computed, "past.subtotals", "past.dock_weights"] {
+    let folded = "(SELECT id FROM past.loads WHERE 1 IN (1.0, 2))";
+    for query in [computed, folded, "past.subtotals", "past.dock_weights"] {
         let (state, message) = query_error(&client, &format_resume(query, old_time)).await;
         assert!(state == "72000" && message.contains("upgrade"), "{query}: {message}");
     }
     assert_eq!(query_rows(&client, &format_resume(computed, time - 1)).await, [format!("{time}|1|8")]);
+    for query in [
+        "past.loads",
+        "(SELECT weight AS load, id, id FROM (SELECT * FROM past.loads) nested)",
+        "past.loads ENVELOPE UPSERT (KEY (id))",
+    ] {
+        assert_eq!(query_rows(&client, &format_resume(query, old_time)).await.len(), 1, "{query}");
+    }
     let sql = format_resume("(SELECT id FROM past.loads)", old_time);
     assert_eq!(query_rows(&client, &sql).await, [format!("{time}|1|6")]);
     assert_eq!(query_rows(&client, &format!("SUBSCRIBE {computed} AS OF {old_time} UP TO {time} + 1")).await.len(), 5);
