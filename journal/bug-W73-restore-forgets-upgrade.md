@@ -20,8 +20,8 @@ therefore first sums the checksums of each archived view's snapshot and changes,
 
 **Wrong guess.** That a restore by another build is an upgrade of its own. A restored view has a gap after the backup, which no subscription passes.
 
-**Cost.** Such a subscription reads its rows twice, and a second snapshot, before its first row. If it reaches a gap, it fails at once instead of at the gap.
+**Cost.** Such a subscription reads its rows twice, and a second snapshot, before its first row. If it reaches a gap, or ends exactly at one, it fails at once.
 One field in the manifest and one in the catalog.
 
-**Tests.** `a_restore_keeps_the_time_of_an_upgrade` and `a_subscription_that_ends_before_an_upgrade_gets_no_change_of_the_new_build` (disk_format). The second rewrites
-a snapshot in a backup in place of the earlier release.
+**Tests.** `a_restore_keeps_the_time_of_an_upgrade` and `a_subscription_that_ends_before_an_upgrade_gets_no_change_of_the_new_build` (disk_format). The second writes
+the archive of both builds into a backup. Its first version edited a copied snapshot, and failed whenever that had several blocks.

@@ -2,7 +2,9 @@
 
 use std::path::Path;
 
+use serde::Serialize;
 use serde_json::{Value, json};
+use tidemark_repr::{Datum, Row, RowBatch};
 
 use crate::common::{TestCluster, query_error, query_integer, query_rows};
 use crate::format_1::{TOPOLOGY, extract_archive_directory};
@@ -31,34 +33,52 @@ async fn a_restore_keeps_the_time_of_an_upgrade() {
     }
 }
 
-/// Replaces `new build` with `old build` in the history file at `path`, which has one block, a footer and a trailer.
-fn rewrite_snapshot(path: &Path) {
-    let bytes = std::fs::read(path).unwrap();
-    let (body, trailer) = bytes.split_at(bytes.len() - 12);
-    let footer_length = u32::from_le_bytes(trailer[..4].try_into().unwrap());
-    let (block, footer) = body.split_at(body.len() - footer_length as usize);
-    let (mut block, mut footer) = (block.to_vec(), rmp_serde::from_slice::<Value>(footer).unwrap());
-    while let Some(offset) = block.windows(9).position(|bytes| bytes == b"new build") {
-        block[offset..offset + 3].copy_from_slice(b"old");
-    }
-    footer["blocks"][0]["checksum"] = crc32fast::hash(&block).into();
-    let footer = rmp_serde::to_vec_named(&footer).unwrap();
-    let [length, checksum] = [footer.len() as u32, crc32fast::hash(&footer)].map(u32::to_le_bytes);
-    std::fs::write(path, [&block, &footer, &length[..], &checksum, &trailer[8..]].concat()).unwrap();
+/// The stored form of the updates of one timestamp.
+#[derive(Serialize)]
+struct StoredBatch<Parts> {
+    #[serde(rename = "t")]
+    timestamp: i64,
+    #[serde(rename = "r")]
+    rows: Parts,
 }
 
-/// Makes the first snapshot of the backup's archive that of an earlier build, and records an upgrade at `upgraded_at`.
-fn simulate_upgrade(backup_directory: &Path, upgraded_at: i64) {
+/// Returns a history file for the times from `lower` through `timestamp`, whose only updates are `rows` at `timestamp`.
+fn encode_history_file(collection: u32, lower: i64, timestamp: i64, rows: RowBatch) -> Vec<u8> {
+    const FORMAT_VERSION: u32 = 2;
+    let block = rmp_serde::to_vec_named(&[StoredBatch { timestamp, rows: rows.into_parts() }]).unwrap();
+    let checksum = crc32fast::hash(&block);
+    let blocks = json!([{ "offset": 0, "length": block.len(), "checksum": checksum, "first_timestamp": timestamp }]);
+    let footer =
+        json!({ "collection": collection, "index": 0, "lower": lower, "upper": timestamp + 1, "blocks": blocks });
+    let footer = rmp_serde::to_vec_named(&footer).unwrap();
+    let trailer = [footer.len() as u32, crc32fast::hash(&footer), FORMAT_VERSION].map(u32::to_le_bytes);
+    [&block, &footer, trailer.as_flattened()].concat()
+}
+
+/// Replaces the backup's only archive with one that starts at `start`, and that a new build continues from `continued_at`
+/// with other labels for the ids 2 and 3. The ids 1 and 2 are deleted at `deleted_at`, the last time before the upgrade.
+fn simulate_upgrade(backup_directory: &Path, [start, continued_at, deleted_at]: [i64; 3]) {
     let manifest_path = backup_directory.join("manifest.json");
     let mut manifest: Value = serde_json::from_slice(&std::fs::read(&manifest_path).unwrap()).unwrap();
-    let is_snapshot = |name: &&String| name.ends_with(".history") && name.split('-').nth(2) == Some("0");
-    let snapshots = Vec::from_iter(manifest["files"].as_object().unwrap().keys().filter(is_snapshot).cloned());
-    assert!(snapshots.len() > 1, "{snapshots:?}");
-    let name = snapshots.iter().min().unwrap();
-    rewrite_snapshot(&backup_directory.join(name));
-    let bytes = std::fs::read(backup_directory.join(name)).unwrap();
-    manifest["files"][name] = json!({ "byte_count": bytes.len(), "crc32": crc32fast::hash(&bytes) });
-    manifest["upgrades"] = json!([upgraded_at]);
+    let files = manifest["files"].as_object_mut().unwrap();
+    let original_name = files.keys().find(|name| name.ends_with(".history")).unwrap();
+    let collection = original_name.split('-').next().unwrap().parse().unwrap();
+    files.retain(|name, _| !name.ends_with(".history"));
+    for (lower, timestamp, last_id, label, diff) in [
+        (0, start, 3, "old", 1),
+        (0, continued_at, 3, "new", 1),
+        (start + 1, deleted_at, 2, "new", -1),
+        // No stream starts at the last time before a gap, so an empty file follows.
+        (deleted_at + 1, deleted_at + 1, 0, "", 0),
+    ] {
+        let pack_row = |id| Row::pack([Datum::Int(id), if id == 1 { Datum::Null } else { Datum::Text(label) }]);
+        let rows = (1..=last_id).map(|id| (pack_row(id), diff)).collect();
+        let bytes = encode_history_file(collection, lower, timestamp, rows);
+        let name = format!("{collection}-0-{lower}-{}-00000000.history", timestamp + 1);
+        std::fs::write(backup_directory.join(&name), &bytes).unwrap();
+        files.insert(name, json!({ "byte_count": bytes.len(), "crc32": crc32fast::hash(&bytes) }));
+    }
+    manifest["upgrades"] = json!([deleted_at + 1]);
     manifest.as_object_mut().unwrap().remove("checksum");
     std::fs::write(manifest_path, manifest.to_string()).unwrap();
 }
@@ -68,19 +88,16 @@ async fn a_subscription_that_ends_before_an_upgrade_gets_no_change_of_the_new_bu
     let (original, backup_directory) = (TestCluster::start_small(), tempfile::tempdir().unwrap());
     let client = original.connect(0).await;
     let schema = "CREATE TABLE parts (id int PRIMARY KEY, label text);
-        INSERT INTO parts VALUES (1, NULL), (2, 'new build'), (3, 'new build')";
+        INSERT INTO parts VALUES (1, NULL), (2, 'new'), (3, 'new');
+        CREATE MATERIALIZED VIEW labels WITH (RETAIN HISTORY FOR '1h') AS TABLE parts";
     query_rows(&client, schema).await;
-    query_rows(&client, "CREATE MATERIALIZED VIEW labels WITH (RETAIN HISTORY FOR '1h') AS TABLE parts").await;
     let start = query_integer(&client, "SELECT mz_now() FROM labels LIMIT 1").await;
-    // Each of these rows fills a file, so the archive gets a second snapshot, as it does from a new build.
-    for id in [4, 5] {
-        query_rows(&client, &format!("INSERT INTO parts VALUES ({id}, repeat('x', 4500000))")).await;
-    }
-    query_rows(&client, "DELETE FROM parts WHERE id < 3").await;
+    query_rows(&client, &format!("SET min_timestamp = {}; DELETE FROM parts WHERE id < 3", start + 1)).await;
     let deleted_at = query_integer(&client, "SHOW last_commit_timestamp").await;
+    query_rows(&client, "INSERT INTO parts VALUES (4)").await;
     run_tool(&original, "backup", backup_directory.path());
     drop(original);
-    simulate_upgrade(backup_directory.path(), deleted_at + 1);
+    simulate_upgrade(backup_directory.path(), [start, start + 1, deleted_at]);
     let restored = TestCluster::start_small();
     run_tool(&restored, "restore", backup_directory.path());
     let client = restored.connect(0).await;
