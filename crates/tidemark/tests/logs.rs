@@ -3,6 +3,7 @@
 mod common;
 
 use std::path::Path;
+use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -59,6 +60,22 @@ async fn restart_node(cluster: &TestCluster, name: &str, change_disk: impl FnOnc
     change_disk(&node.data_dir.join("logs"));
     node.send_signal(libc::SIGKILL);
     wait_until("the node has restarted", || cluster.get_node(name).pid != node.pid).await;
+}
+
+/// Starts the ingest worker `name`, which is a member of no log, and pauses it once it is up.
+async fn add_paused_worker(cluster: &TestCluster, name: &str) -> tokio::process::Child {
+    let client = cluster.connect(0).await;
+    let address = &query_rows(&client, "SELECT address FROM tidemark.nodes WHERE name = 'coordinator-0'").await[0];
+    let mut command = tokio::process::Command::new(common::get_binary_path());
+    command.args(["node", "--role=ingest", "--threads=1", "--http-listen=127.0.0.1:0"]);
+    command.args(["--name", name, "--data-dir", name, "--join", address]);
+    let process =
+        command.current_dir(cluster.get_directory()).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    common::wait_until_rows(&client, &format!("SELECT status FROM tidemark.nodes WHERE name = '{name}'"), &["up"])
+        .await;
+    // SAFETY: `kill` has no memory preconditions.
+    unsafe { libc::kill(process.id().unwrap() as i32, libc::SIGSTOP) };
+    process
 }
 
 fn copy_directory(source: &Path, target: &Path) {
@@ -223,16 +240,12 @@ async fn replicas_move_off_a_dead_and_off_a_drained_worker() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restarted_replica_waits_for_two_lost_peers_until_the_override() {
     // The lost peers are a retiring member and its replacement, so a majority is left, and no exclusion applies.
-    let flags = ["--restart-delay=100ms", "--ingest-workers=4", "--set=coordinator.node-timeout=5s"];
-    let cluster = start_cluster(&flags);
-    let client = cluster.connect(0).await;
-    query_rows(&client, "CREATE TABLE scans (id int PRIMARY KEY); INSERT INTO scans VALUES (1)").await;
+    let cluster = start_cluster(&["--restart-delay=100ms", "--set=coordinator.node-timeout=5s"]);
+    let workload = Workload::start(&cluster).await;
     let members = wait_until_replicated(&cluster).await;
-    let spare = (0..4).map(|index| format!("ingest-{index}")).find(|name| !members.contains(name)).unwrap();
     let (restarted, drained) = (&members[1], &members[2]);
-    for name in [&spare, drained] {
-        cluster.get_node(name).send_signal(libc::SIGSTOP);
-    }
+    let _spare = add_paused_worker(&cluster, "ingest-3").await;
+    cluster.get_node(drained).send_signal(libc::SIGSTOP);
     let drain = cluster.run_tool(&["drain", drained, "--timeout=1ms"]);
     assert!(String::from_utf8_lossy(&drain.stderr).contains("still holds"), "{drain:?}");
     restart_node(&cluster, restarted, |_| {}).await;
@@ -241,11 +254,13 @@ async fn a_restarted_replica_waits_for_two_lost_peers_until_the_override() {
     common::http::HttpClient::new(&cluster.get_node(restarted).http_address)
         .wait_for_response("/readyz", 503, "")
         .await;
-    let arguments = ["force-rejoin", "--without", drained, "--without", &spare];
+    let arguments = ["force-rejoin", "--without", drained, "--without", "ingest-3"];
     wait_until("the override succeeds", || cluster.run_tool(&arguments).status.success()).await;
     wait_until("the replica has rejoined", || !list_replicas(&cluster).iter().any(is_waiting)).await;
-    query_rows(&client, "INSERT INTO scans VALUES (2)").await;
-    assert_eq!(query_rows(&client, "SELECT id FROM scans ORDER BY id").await, ["1", "2"]);
+    // Both peers stay paused, so only the override restores the writes.
+    workload.wait_for_commits().await;
+    workload.stop_and_verify(&cluster).await;
+    query_rows(&cluster.connect(0).await, "INSERT INTO mirrors SELECT generate_series(10, 30), 0").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -174,6 +174,66 @@ async fn the_coordinator_splits_an_expensive_view_and_shows_its_measurements() {
     assert_eq!(query_rows(&client, sql).await, ["1|0|division by zero"]);
 }
 
+/// Returns whether a generation of the only view has kept the range count, and therefore has changed the hot keys.
+fn has_spread_hot_key(cluster: &TestCluster) -> bool {
+    let log = std::fs::read_to_string(cluster.get_directory().join("logs/coordinator-0.log")).unwrap();
+    log.lines().filter(|line| line.contains("adding a generation") && line.contains("range_count=2")).count() > 1
+}
+
+#[tokio::test]
+async fn reads_and_a_subscription_stay_exact_across_an_automatic_split_and_a_spread_hot_key() {
+    let topology =
+        ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=2"];
+    let cluster = TestCluster::start(&[&topology[..], &["--set=coordinator.default-history=1s"]].concat());
+    let (client, subscriber) = (cluster.connect(0).await, cluster.connect(0).await);
+    // Shipment 0 has three quarters of the scans. Nearly all work of a round is in the view, after its join.
+    let schema = "CREATE TABLE shipments (id int PRIMARY KEY, fee int) PARTITION BY HASH (id) PARTITIONS 2;
+        CREATE TABLE scans (id int PRIMARY KEY, shipment int, weight int) PARTITION BY HASH (id) PARTITIONS 2;
+        INSERT INTO shipments SELECT id, id FROM generate_series(0, 19) id;
+        INSERT INTO scans SELECT id, CASE WHEN id < 750 THEN 0 ELSE id % 20 END, id FROM generate_series(0, 999) id;
+        CREATE MATERIALIZED VIEW totals AS SELECT s.id, sum(n) FROM shipments s JOIN scans e ON e.shipment = s.id,
+            generate_series(weight + fee, weight + fee + 499) n GROUP BY s.id";
+    query_rows(&client, schema).await;
+    query_rows(&subscriber, "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE totals WITH (PROGRESS)").await;
+    let mut row_counts = BTreeMap::<String, i64>::new();
+    let mut check_round = async || {
+        query_rows(&client, "UPDATE scans SET weight = weight + 1000; UPDATE shipments SET fee = fee + 1").await;
+        let timestamp = query_integer(&client, "SHOW last_commit_timestamp").await;
+        let definition = "SELECT s.id, sum(500 * (weight + fee)::bigint + 124750)
+            FROM shipments s JOIN scans e ON e.shipment = s.id GROUP BY s.id ORDER BY s.id";
+        let expected = query_rows(&client, definition).await;
+        assert_eq!(query_rows(&client, "SELECT * FROM totals ORDER BY id").await, expected);
+        assert_eq!(query_rows(&client, "SELECT * FROM totals WHERE id = 0").await, expected[..1]);
+        let mut upper = 0;
+        while upper <= timestamp {
+            for change in query_rows(&subscriber, "FETCH ALL changes").await {
+                match change.splitn(4, '|').collect::<Vec<_>>()[..] {
+                    [time, "t", ..] => upper = time.parse().unwrap(),
+                    [_, "f", diff, row] => *row_counts.entry(row.into()).or_default() += diff.parse::<i64>().unwrap(),
+                    _ => panic!("unexpected change {change}"),
+                }
+            }
+        }
+        row_counts.retain(|_, count| *count != 0);
+        assert_eq!(row_counts, expected.into_iter().map(|row| (row, 1)).collect());
+    };
+    wait_until(async || {
+        check_round().await;
+        has_spread_hot_key(&cluster).then_some(()).ok_or("no generation spreads the hot key".into())
+    })
+    .await;
+    // The newest generation serves once a worker has only its two stages.
+    wait_until(async || {
+        check_round().await;
+        let stage_count = cluster.get_node("compute-0").fetch_metric("tidemark_compute_views").await;
+        (stage_count == 2.0).then_some(()).ok_or(format!("compute-0 runs {stage_count} stages"))
+    })
+    .await;
+    check_round().await;
+    cluster.get_node("compute-1").send_signal(libc::SIGKILL);
+    check_round().await;
+}
+
 #[tokio::test]
 async fn lookups_by_any_index_are_prefetched_with_and_without_serving_copies() {
     for serving_flag in ["--serving-workers=0", "--serving-workers=2"] {

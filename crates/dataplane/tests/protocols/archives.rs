@@ -147,3 +147,32 @@ async fn a_stream_delivers_all_times_before_the_gap_of_its_fastest_source() {
     let expected = StreamError::Compacted { collection: fast_view.collection, timestamp: 119, since: 200 };
     assert_eq!(run_with_timeout(stream.recv()).await, Err(expected));
 }
+
+#[tokio::test]
+async fn the_files_of_a_replica_prove_no_time_gone_while_another_replica_is_silent() {
+    let deployment = Deployment::start().await;
+    let (rebuilt, silent) = (deployment.start_worker(1).await, deployment.start_worker(2).await);
+    let _archiver = deployment.start_worker(3).await;
+    let view = deployment.create_view("totals", &[1, 2]);
+    deployment.retain_history(view, &[3], AS_OF);
+    let hosted = rebuilt.host.create_partition(view, vec![0], 200);
+    rewrite_rows(&hosted, 200, 1);
+    let replayed = Arc::new(tidemark_store::Partition::new(vec![0], 150));
+    replayed.advance_upper(151);
+    rebuilt.host.spill_snapshot(view, &replayed, 150).await.unwrap();
+    let changes = Changes { batches: vec![build_batch(155, &[(0, 155, 1)])], upper: 160 };
+    rebuilt.host.spill_changes(view, 150, changes).await.unwrap();
+    let (client, directory) = (HistoryClient::new(deployment.client_view.clone()), tempfile::tempdir().unwrap());
+    let span = client.fetch_span(HistorySource::new(NodeId(1), view), AS_OF).await.unwrap().unwrap();
+    assert_eq!((span.since, span.is_live), (150, false));
+
+    let files = HistoryDirectory::open(directory.path().into(), false, u64::MAX).unwrap();
+    let mut copier = ArchiveCopier::new(client, files, view);
+    copier.copy_missing_times(AS_OF..160).await.unwrap();
+    assert_eq!(copier.get_upper(), 0);
+    let original = silent.host.create_partition(view, vec![0], AS_OF);
+    rewrite_rows(&original, 155, 1);
+    original.advance_upper(160);
+    copier.copy_missing_times(AS_OF..160).await.unwrap();
+    assert_eq!((copier.get_upper(), count_snapshots(directory.path())), (160, 1));
+}

@@ -260,12 +260,12 @@ impl ClusterSource {
         cached: Vec<Option<RowBatch>>,
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> SqlResult<Vec<RowBatch>> {
-        let mut fetched = Vec::new().into_iter();
+        let mut fetched = Vec::new();
         if cached.iter().any(Option::is_none) {
             let rebuild_misses = || Some(select_misses(rebuild_peeks()?, &cached));
-            fetched = self.peek_workers(context, select_misses(peeks, &cached), &rebuild_misses).await?.into_iter();
+            fetched = self.peek_workers(context, select_misses(peeks, &cached), &rebuild_misses).await?;
         }
-        cached.into_iter().map(|answer| require_result(answer.or_else(|| fetched.next()))).collect()
+        merge_answers(cached, fetched)
     }
 
     async fn peek_workers(
@@ -293,6 +293,12 @@ impl ClusterSource {
         }
         Box::pin(self.wait_for_delayed_call(context, call, marked, rebuild_peeks)).await
     }
+}
+
+/// Fills the missing answers of `cached` with those of `fetched`, in order.
+fn merge_answers(cached: Vec<Option<RowBatch>>, fetched: Vec<RowBatch>) -> SqlResult<Vec<RowBatch>> {
+    let mut fetched = fetched.into_iter();
+    cached.into_iter().map(|answer| require_result(answer.or_else(|| fetched.next()))).collect()
 }
 
 /// Returns the `peeks` that have no answer in `cached`.
@@ -381,5 +387,20 @@ impl SourceState {
             None => format!("has not answered for {} ms", now - context.timestamp),
         };
         Some(format!("{subject}, which {state} on worker {}", worker.name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peek_without_a_cached_or_fetched_answer_fails_the_statement() {
+        let count_answers = |fetched_count| {
+            let cached = vec![None, Some(RowBatch::default()), None];
+            let result = merge_answers(cached, vec![RowBatch::default(); fetched_count]);
+            result.map(|answers| answers.len()).map_err(|error| error.state)
+        };
+        assert_eq!([2, 1].map(count_answers), [Ok(3), Err(tidemark_repr::SqlState::INTERNAL_ERROR)]);
     }
 }

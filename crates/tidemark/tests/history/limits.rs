@@ -111,6 +111,32 @@ async fn an_outage_that_exceeds_the_quota_loses_only_its_own_times() {
 }
 
 #[tokio::test]
+async fn an_outage_whose_changes_fit_the_memory_but_no_file_loses_no_time() {
+    let flags = ["--set=ingest.history-quota-bytes=100000", "--set=coordinator.resume-history=2s"];
+    let (mut cluster, client) = start_cluster(1, &[BUDGET_FLAGS, flags].concat()).await;
+    let schema = "CREATE TABLE notes (id int PRIMARY KEY, body text); CREATE TABLE drafts (id int);
+        CREATE MATERIALIZED VIEW summary WITH (RETAIN HISTORY FOR '1h') AS SELECT sum(id) FROM notes";
+    query_rows(&client, schema).await;
+    let mut reads = RecordedReads::new(&["SELECT sum(id) FROM notes"]);
+    write_versions(&client, 0..1, &mut reads).await;
+    wait_until_archived(&client, "summary", reads.results[0].0, 1).await;
+
+    let worker = cluster.get_node("compute-0");
+    worker.send_signal(libc::SIGSTOP);
+    write_versions(&client, 1..20, &mut reads).await;
+    wait_for_metric(&cluster, "ingest-0", "tidemark_history_write_failures_total", |count| count > 0.0).await;
+    wait_until_compacted(&client, "drafts", reads.results[19].0).await;
+    worker.send_signal(libc::SIGKILL);
+    write_versions(&client, 20..21, &mut reads).await;
+    wait_until_archived(&client, "summary", reads.results[20].0, 1).await;
+
+    assert_eq!(query_rows(&client, "SELECT gap_count FROM tidemark.archives").await, ["0"]);
+    cluster.crash_and_restart();
+    reads.queries = &["SELECT * FROM summary"];
+    reads.assert_retained(&connect_client(&cluster).await).await;
+}
+
+#[tokio::test]
 async fn writes_are_refused_before_retained_changes_that_fit_no_file_are_dropped() {
     let flags = ["--set=ingest.history-quota-bytes=100000", "--set=ingest.checkpoint-bytes=10000000000"];
     let (_cluster, client) = start_cluster(1, &[BUDGET_FLAGS, flags].concat()).await;

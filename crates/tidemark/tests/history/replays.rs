@@ -2,11 +2,20 @@
 
 use tokio_postgres::Client;
 
+use crate::common::http::HttpClient;
 use crate::common::{Node, query_error};
 use crate::*;
 
 const LOOKBACK_FLAG: &str = "--set=compute.rebuild-lookback=100ms";
 const RESUME_FLAG: &str = "--set=coordinator.resume-history=1h";
+const LONG_HISTORY_FLAGS: [&str; 6] = [
+    "--coordinators=1",
+    "--frontends=1",
+    "--ingest-workers=1",
+    "--clusters=1",
+    "--workers-per-cluster=1",
+    "--set=coordinator.default-history=1h",
+];
 
 fn list_compute_workers(cluster: &TestCluster) -> Vec<Node> {
     cluster.list_nodes().into_iter().filter(|node| node.role == "compute").collect()
@@ -180,4 +189,73 @@ async fn a_subscription_from_before_a_repartitioning_resumes_after_the_old_gener
     assert_eq!(query_rows(&client, &resume).await, [format!("{timestamp}|1|4|1")]);
     wait_for_metric(&cluster, "compute-0", "tidemark_compute_views", |count| count == 3.0).await;
     assert_eq!(query_rows(&client, &resume).await, [format!("{timestamp}|1|4|1")]);
+}
+
+/// Creates the view `total` and rebuilds it. Returns the earlier times at which it was 1, 2 and 3.
+async fn create_rebuilt_view(cluster: &TestCluster, client: &Client) -> Vec<i64> {
+    query_rows(client, "CREATE TABLE scans (id int); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM scans")
+        .await;
+    let mut timestamps = Vec::new();
+    for _ in 0..3 {
+        timestamps.push(commit_statement(client, "INSERT INTO scans VALUES (1)").await);
+    }
+    let worker = cluster.get_node("compute-0");
+    kill_worker_after(client, &worker, timestamps[2] + 2000).await;
+    // A read that waited for the rebuild would start a replay.
+    wait_until(async || (cluster.get_node("compute-0").pid != worker.pid).then_some(()).ok_or("no restart".into()))
+        .await;
+    HttpClient::new(&worker.http_address).wait_for_response("/readyz", 200, "").await;
+    // A second later the worker has received the holds, and has found that none needs a replay.
+    let rebuilt_at = query_integer(client, "SELECT mz_now()").await;
+    wait_until_true(client, &format!("SELECT mz_now() > {rebuilt_at} + 1000")).await;
+    timestamps
+}
+
+#[tokio::test]
+async fn a_view_that_starts_to_be_retained_archives_the_times_before_its_rebuild() {
+    let cluster = TestCluster::start(&[&LONG_HISTORY_FLAGS[..], &[LOOKBACK_FLAG]].concat());
+    let client = connect_client(&cluster).await;
+    let timestamps = create_rebuilt_view(&cluster, &client).await;
+    query_rows(&client, "ALTER MATERIALIZED VIEW total SET (RETAIN HISTORY FOR '1h')").await;
+    wait_until_archived(&client, "total", timestamps[2], 1).await;
+    // This precedes the reads, whose holds would start a replay too.
+    let sql = format!("SELECT since <= {}, gap_count FROM tidemark.archives", timestamps[0]);
+    assert_eq!(query_rows(&client, &sql).await, ["t|0"]);
+    for (count, timestamp) in (1..).zip(timestamps) {
+        assert_eq!(query_integer(&client, &format!("SELECT * FROM total AS OF {timestamp}")).await, count);
+    }
+}
+
+/// A spill of later changes frees all earlier ones from memory, also those that a replay has added since its start.
+#[tokio::test]
+async fn replayed_changes_are_in_a_file_before_they_are_readable() {
+    let cluster = TestCluster::start(&[&LONG_HISTORY_FLAGS[..], &[LOOKBACK_FLAG, RESUME_FLAG]].concat());
+    let client = connect_client(&cluster).await;
+    let timestamps = create_rebuilt_view(&cluster, &client).await;
+    hold_resume_history(&client, "total").await;
+    let sql = format!("SUBSCRIBE total WITH (SNAPSHOT = false) AS OF {} UP TO {} + 1", timestamps[0], timestamps[2]);
+    assert_eq!(query_rows(&client, &sql).await.len(), 4);
+    // The name of a file is `collection-index-lower-upper-nonce`, and the lower of a snapshot is 0.
+    let paths = list_history_files(&cluster, "compute-0");
+    let mut lowers = paths.iter().filter_map(|path| path.file_name()?.to_str()?.split('-').nth(2)?.parse().ok());
+    assert!(lowers.any(|lower| (1..=timestamps[1]).contains(&lower)), "{paths:?}");
+}
+
+#[tokio::test]
+async fn a_replay_continues_at_the_first_time_after_a_gap_of_its_input() {
+    let (cluster, client) = start_cluster(1, &[LOOKBACK_FLAG, "--set=compute.view-memory-limit-bytes=2000000"]).await;
+    let schema = "CREATE TABLE notes (id int PRIMARY KEY, body text);
+        CREATE MATERIALIZED VIEW bodies WITH (RETAIN HISTORY FOR '1h') AS SELECT count(DISTINCT body) FROM notes;
+        CREATE MATERIALIZED VIEW doubled WITH (RETAIN HISTORY FOR '1h') AS SELECT 2 * count FROM bodies";
+    query_rows(&client, schema).await;
+    query_rows(&client, "SELECT * FROM doubled").await;
+    let worker = cluster.get_node("compute-0");
+    worker.send_signal(libc::SIGSTOP);
+    query_rows(&client, "INSERT INTO notes SELECT id, rpad(id::text, 2000, 'x') FROM generate_series(1, 2000) id")
+        .await;
+    let recovered_at = commit_statement(&client, "DELETE FROM notes WHERE id > 3").await;
+    kill_worker_after(&client, &worker, recovered_at).await;
+    wait_until_archived(&client, "doubled", recovered_at, 1).await;
+    wait_until_compacted(&client, "notes", recovered_at).await;
+    assert_eq!(query_integer(&client, &format!("SELECT * FROM doubled AS OF {recovered_at}")).await, 6);
 }

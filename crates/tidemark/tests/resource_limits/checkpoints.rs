@@ -90,6 +90,14 @@ fn measure_directory_bytes(path: &Path) -> u64 {
         .sum()
 }
 
+async fn wait_for_size(directory: &Path, expected_bytes: std::ops::Range<u64>) {
+    wait_until(async || {
+        let byte_count = measure_directory_bytes(directory);
+        expected_bytes.contains(&byte_count).then_some(()).ok_or(format!("{directory:?} has {byte_count} bytes"))
+    })
+    .await
+}
+
 #[tokio::test]
 async fn a_dropped_table_leaves_the_disk_and_its_logs_stay_usable() {
     let mut cluster = TestCluster::start(&build_flags(&["--ingest-workers=3"]));
@@ -98,20 +106,39 @@ async fn a_dropped_table_leaves_the_disk_and_its_logs_stay_usable() {
     query_rows(&client, definition).await;
     query_rows(&client, "INSERT INTO pages SELECT id, repeat('x', 10000) FROM generate_series(1, 2000) id").await;
     let directory = cluster.get_node("ingest-0").data_dir;
-    let wait_for_size = async |expected: std::ops::Range<u64>| {
-        wait_until(async || {
-            let byte_count = measure_directory_bytes(&directory);
-            expected.contains(&byte_count).then_some(()).ok_or(format!("the directory has {byte_count} bytes"))
-        })
-        .await
-    };
-    wait_for_size(20_000_000..u64::MAX).await;
+    wait_for_size(&directory, 20_000_000..u64::MAX).await;
     query_rows(&client, "DROP TABLE pages").await;
-    wait_for_size(0..2_000_000).await;
+    wait_for_size(&directory, 0..2_000_000).await;
 
     cluster.crash_and_restart();
     let client = cluster.connect(0).await;
     query_rows(&client, definition).await;
     query_rows(&client, "INSERT INTO pages SELECT id, 'new' FROM generate_series(1, 100) id").await;
     assert_eq!(query_rows(&client, "SELECT count(*), max(body) FROM pages").await, ["100|new"]);
+}
+
+#[tokio::test]
+async fn the_drop_of_the_last_table_frees_the_entries_that_it_has_not_counted() {
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=3"]));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE pages (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 1").await;
+    // Like a bulk write that is not yet applied, these entries add neither rows nor history to the table.
+    let upsert =
+        "INSERT INTO pages VALUES (1, repeat('x', 250000)) ON CONFLICT (id) DO UPDATE SET body = excluded.body";
+    for _ in 0..40 {
+        query_rows(&client, upsert).await;
+    }
+    let workers = ["ingest-0", "ingest-1", "ingest-2"].map(|name| cluster.get_node(name));
+    for worker in &workers {
+        wait_for_size(&worker.data_dir, 10_000_000..u64::MAX).await;
+    }
+    // This replica misses an entry, so it continues from the checkpoint of a peer.
+    workers[0].send_signal(libc::SIGSTOP);
+    query_rows(&client, upsert).await;
+    query_rows(&client, "DROP TABLE pages").await;
+    for worker in &workers[1..] {
+        wait_for_size(&worker.data_dir, 0..2_000_000).await;
+    }
+    workers[0].send_signal(libc::SIGKILL);
+    wait_for_size(&workers[0].data_dir, 0..2_000_000).await;
 }
