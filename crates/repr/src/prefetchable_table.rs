@@ -50,8 +50,10 @@ pub struct PrefetchableTable<T> {
 #[inline]
 fn hash_key(salt: u64, key: &(impl Hash + ?Sized)) -> u64 {
     static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+    // Without this second folded multiplication, 4 % of the seeds crowd consecutive integers into few buckets.
+    let product = u128::from(HASHER.hash_one(key)) * 0x9e37_79b9_7f4a_7c15;
     // An odd factor permutes the buckets.
-    HASHER.hash_one(key).wrapping_mul((2 * salt + 1).pow(5))
+    (product as u64 ^ (product >> 64) as u64).wrapping_mul((2 * salt + 1).pow(5))
 }
 
 impl<T: TableEntry> PrefetchableTable<T> {
@@ -158,15 +160,13 @@ mod tests {
 
     #[test]
     fn most_entries_are_in_their_predicted_bucket_after_growing_and_shrinking() {
-        // The fraction below assumes uniform hashes, which about 3 % of the seeds do not give to consecutive integers.
-        let create_key = |index: u32| std::hash::BuildHasherDefault::<std::hash::DefaultHasher>::new().hash_one(index);
-        let mut table = PrefetchableTable::<(u64, i64)>::from_entries(std::iter::empty());
-        (0..100_000).for_each(|index| table.insert_entry((create_key(index), 1)));
-        for removed_indexes in [0..0, 1_000..100_000] {
-            for element in removed_indexes.map(create_key) {
+        let mut table = PrefetchableTable::<(u32, i64)>::from_entries(std::iter::empty());
+        (0..100_000).for_each(|element| table.insert_entry((element, 1)));
+        for removed_elements in [0..0, 1_000..100_000] {
+            for element in removed_elements {
                 assert!(table.update_entry(&element, |_| false));
             }
-            let is_predicted = |entry: &&(u64, i64)| {
+            let is_predicted = |entry: &&(u32, i64)| {
                 table.predict_addresses(hash_key(table.get_salt(), &entry.0)).1 == std::ptr::from_ref(*entry).addr()
             };
             // Linear probing at a load of 0.76 leaves 62 % of the entries in their first bucket.
