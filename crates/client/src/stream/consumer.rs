@@ -62,6 +62,7 @@ struct Attempt {
     credit_bytes: i64,
     /// The size of the timestamp at the frontier, while the worker waits for its admission.
     announced_bytes: Option<usize>,
+    has_responded: bool,
     silent_check_count: u32,
     /// The link's response count at the previous check.
     link_response_count: u64,
@@ -81,6 +82,9 @@ struct Source {
     attempt: Option<Attempt>,
     /// The replicas that have refused or stalled since the last progress.
     refusals: SmallVec<[(NodeId, Refusal); 2]>,
+    /// Whether one of them has refused after a response, such as a part of the snapshot. The others may do the same, so
+    /// only an advance then counts as progress.
+    has_late_refusal: bool,
     stall_check_limit: u32,
     /// Set if its stream was closed for lack of memory. It is opened again once the reader waits for it.
     is_suspended: bool,
@@ -229,6 +233,7 @@ impl ConsumerState {
             input_index,
             attempt: None,
             refusals: SmallVec::new(),
+            has_late_refusal: false,
             stall_check_limit: MIN_STALL_CHECKS,
             is_suspended: false,
         };
@@ -291,12 +296,12 @@ impl ConsumerState {
     fn record_event(&mut self, index: usize, id: u64, event: SourceEvent<'_>) -> Result<(), StreamError> {
         match event {
             SourceEvent::SnapshotChunk(batch) => {
-                if self.accept_message(index, id, measure_credit_bytes(std::slice::from_ref(batch))) {
+                if self.accept_message(index, id, measure_credit_bytes(std::slice::from_ref(batch)), false) {
                     self.push_snapshot_chunk(index, batch.clone())?;
                 }
             }
             SourceEvent::Advance { batches, lower, upper } => {
-                if self.accept_message(index, id, measure_credit_bytes(batches))
+                if self.accept_message(index, id, measure_credit_bytes(batches), true)
                     && self.admit_batches(index, batches)?
                 {
                     self.merger.push_advance(index, batches, lower, upper).map_err(StreamError::Failed)?;
@@ -304,7 +309,7 @@ impl ConsumerState {
             }
             SourceEvent::Refused(refusal) => self.record_refusal(index, id, refusal.clone()),
             SourceEvent::LargeTimestamp(byte_count) => {
-                if self.accept_message(index, id, 0)
+                if self.accept_message(index, id, 0, false)
                     && let Some(attempt) = &mut self.sources[index].attempt
                 {
                     (attempt.announced_bytes, self.may_have_announcement) = (Some(byte_count), true);
@@ -315,13 +320,17 @@ impl ConsumerState {
     }
 
     /// Accounts for a message of `byte_count` bytes. Returns false if it is for an abandoned attempt.
-    fn accept_message(&mut self, index: usize, id: u64, byte_count: i64) -> bool {
+    fn accept_message(&mut self, index: usize, id: u64, byte_count: i64, is_advance: bool) -> bool {
         let Some(source) = self.sources.get_mut(index) else { return false };
         let Some(attempt) = source.attempt.as_mut().filter(|attempt| attempt.id == id) else { return false };
         attempt.credit_bytes -= byte_count;
         attempt.silent_check_count = 0;
         source.stall_check_limit = MIN_STALL_CHECKS;
-        source.refusals.clear();
+        attempt.has_responded = true;
+        source.has_late_refusal &= !is_advance;
+        if !source.has_late_refusal {
+            source.refusals.clear();
+        }
         true
     }
 
@@ -388,6 +397,7 @@ impl ConsumerState {
         if let Some(source) = self.sources.get_mut(index)
             && let Some(attempt) = source.attempt.take_if(|attempt| attempt.id == id)
         {
+            source.has_late_refusal |= attempt.has_responded && refusal != Refusal::Unavailable;
             source.refusals.retain(|(node, _)| *node != attempt.link.node);
             source.refusals.push((attempt.link.node, refusal));
             self.may_lack_attempt = true;
@@ -530,6 +540,7 @@ impl ConsumerState {
             link,
             credit_bytes,
             announced_bytes: None,
+            has_responded: false,
             silent_check_count: 0,
             link_response_count: 0,
         });

@@ -1,7 +1,7 @@
 //! A short statement cannot build a value or a row without a bound.
 
 use crate::build_flags;
-use crate::common::{TestCluster, format_rows, query_error, query_rows, wait_until_rows};
+use crate::common::{TestCluster, format_rows, query_error, query_rows, wait_until, wait_until_rows};
 
 /// Returns `value` inside `level_count` row constructors.
 fn nest_rows(value: &str, level_count: usize) -> String {
@@ -174,4 +174,22 @@ async fn a_write_whose_returned_row_exceeds_the_output_limit_does_not_commit() {
         assert_eq!(query_error(&client, &format!("{write} RETURNING {}", nest_rows("name", 30))).await.0, "54000");
         assert_eq!(query_rows(&client, "TABLE sites").await, ["north gate"]);
     }
+}
+
+#[tokio::test]
+async fn a_snapshot_that_every_replica_refuses_after_its_first_chunk_fails() {
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=3", "--set=compute.rebuild-lookback=0s"]));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "SET statement_timeout = '60s'").await;
+    query_rows(&client, "CREATE TABLE rulers (id int PRIMARY KEY, width int)").await;
+    query_rows(&client, "INSERT INTO rulers SELECT generate_series(1, 1536), 300").await;
+    query_rows(&client, "INSERT INTO rulers SELECT generate_series(2001, 2100), 1000000").await;
+    let query = "SELECT id, repeat('-+', width) FROM rulers";
+    assert_eq!(query_error(&client, &format!("SUBSCRIBE ({query})")).await.0, "54000");
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW drawings AS {query}")).await;
+    let sql = "SELECT count(*) FROM drawings";
+    assert_eq!(query_error(&client, sql).await.0, "54000");
+    query_rows(&client, "DELETE FROM rulers WHERE id > 2000").await;
+    let messages = wait_until(async || client.simple_query(sql).await.map_err(|error| format!("{error:?}"))).await;
+    assert_eq!(format_rows(&messages), ["1536"]);
 }
