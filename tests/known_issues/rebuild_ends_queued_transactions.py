@@ -1,6 +1,6 @@
 """Open transactions must survive the rebuild of a view that they read.
 
-Steps: the snapshot of a view takes about a second. Transactions at different times, which together need 30 s of
+Steps: the snapshot of a view takes a fraction of a second. Transactions at different times, which together need 30 s of
 snapshots, outlast the default history. The view's worker restarts, and all of them read it. With --control there are two.
 Expected: no read fails.
 """
@@ -15,7 +15,7 @@ flags = {"coordinator": ["--default-history=1s"], "compute": ["--rebuild-lookbac
 cluster = Cluster(frontend_count=1, flags=flags)
 connection = cluster.open_connection(socket_timeout=60)
 connection.run_query("CREATE TABLE scans (id int PRIMARY KEY, dock int)")
-connection.run_query("INSERT INTO scans SELECT id, id % 4 FROM generate_series(1, 6000) id")
+connection.run_query("INSERT INTO scans SELECT id, id % 4 FROM generate_series(1, 3600) id")
 query = "SELECT sum(a.id * b.id % 1009) FROM scans a JOIN scans b USING (dock)"
 start_time = time.monotonic()
 connection.run_query(f"CREATE MATERIALIZED VIEW pairs AS {query}")

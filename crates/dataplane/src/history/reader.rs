@@ -127,7 +127,17 @@ impl HostState {
     ) -> Result<Scan, Refusal> {
         let local_result = self.open_local_scan(replica.id, Some(replica), timestamp, &selection).await;
         let Err(Refusal::Compacted { since }) = local_result else { return local_result };
-        let selection = &selection;
+        self.open_archived_scan(replica.id, timestamp, &selection, since).await
+    }
+
+    /// Like [`Self::open_scan`], from the other copies of the archive of `partition`. This worker can read from `since`.
+    pub async fn open_archived_scan(
+        &self,
+        partition: PartitionId,
+        timestamp: Timestamp,
+        selection: &Selection,
+        since: Timestamp,
+    ) -> Result<Scan, Refusal> {
         let fetch_scan = |source| async move {
             let mut remote_scan = self.history_client.create_scan(source, timestamp, selection.clone());
             let mut scan = create_empty_scan(timestamp, selection.clone());
@@ -136,7 +146,7 @@ impl HostState {
             }
             Ok(scan)
         };
-        self.ask_archivers(replica.id, since, fetch_scan).await
+        self.ask_archivers(partition, since, fetch_scan).await
     }
 
     /// Like [`Partition::get_changes`], wherever the history of `replica` is.

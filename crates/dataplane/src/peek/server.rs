@@ -316,23 +316,43 @@ async fn finish_peek(
     loop {
         progress = match progress {
             Progress::Finished(outcome) => return Ok(outcome),
-            Progress::Parked(peek) => {
-                let replica = host.wait_for_replica(peek.partition).await?;
-                replica.wait_until_complete(find_required_time(&replica, timestamp, &peek)).await?;
-                start_peek(&replica, timestamp, peek)
-            }
-            Progress::Compacted(peek) => {
-                let replica = host.wait_for_replica(peek.partition).await?;
-                let is_ordered = peek.is_ordered();
-                let opening = Box::pin(host.open_scan(&replica, timestamp, peek.selection));
-                let scan = wait_with_reports(opening, &report_progress).await?;
-                Progress::Scanning(Box::new(ScanJob::new(scan, is_ordered, peek.plan, peek.max_bytes)))
-            }
+            Progress::Parked(peek) => match host.wait_for_replica(peek.partition).await {
+                Ok(replica) => {
+                    replica.wait_until_complete(find_required_time(&replica, timestamp, &peek)).await?;
+                    start_peek(&replica, timestamp, peek)
+                }
+                Err(refusal) => Box::pin(start_archived_peek(host, timestamp, peek, refusal)).await?,
+            },
+            Progress::Compacted(peek) => match host.wait_for_replica(peek.partition).await {
+                Ok(replica) => {
+                    let is_ordered = peek.is_ordered();
+                    let opening = Box::pin(host.open_scan(&replica, timestamp, peek.selection));
+                    let scan = wait_with_reports(opening, &report_progress).await?;
+                    Progress::Scanning(Box::new(ScanJob::new(scan, is_ordered, peek.plan, peek.max_bytes)))
+                }
+                Err(refusal) => Box::pin(start_archived_peek(host, timestamp, peek, refusal)).await?,
+            },
             Progress::Scanning(job) => {
                 Progress::Finished(wait_with_reports(Box::pin(job.run_on_pool(permit)), &report_progress).await.into())
             }
         };
     }
+}
+
+/// Starts `peek` from the archive if `refusal` is that of a stopped view, and the archive has `timestamp`. Otherwise it
+/// returns `refusal`. It reports no progress, so that a slow archiver does not keep the client from a running replica.
+async fn start_archived_peek(
+    host: &HostState,
+    timestamp: Timestamp,
+    peek: Peek,
+    refusal: Refusal,
+) -> Result<Progress, Refusal> {
+    if !matches!(refusal, Refusal::Failed(_)) {
+        return Err(refusal);
+    }
+    let result = host.open_archived_scan(peek.partition, timestamp, &peek.selection, Timestamp::MAX).await;
+    let scan = result.map_err(|_| refusal)?;
+    Ok(Progress::Scanning(Box::new(ScanJob::new(scan, peek.is_ordered(), peek.plan, peek.max_bytes))))
 }
 
 /// Waits for `future`, and meanwhile shows the client that the peek runs, so that it asks no other replica.

@@ -168,3 +168,20 @@ async fn an_archive_has_errors_and_the_changes_of_temporal_filters() {
         assert_eq!(count == 1, (inserted_at..ends_at).contains(&timestamp), "timestamp {timestamp}");
     }
 }
+
+#[tokio::test]
+async fn the_archived_times_of_a_stopped_view_stay_readable() {
+    let (_cluster, client) = start_cluster(1, &["--set=compute.view-memory-limit-bytes=1000000"]).await;
+    query_rows(&client, "CREATE TABLE tags (name text)").await;
+    let query = "SELECT name, count(*) FROM tags GROUP BY name";
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW counts WITH (RETAIN HISTORY FOR '1h') AS {query}")).await;
+    query_rows(&client, "INSERT INTO tags VALUES ('red'), ('red'), ('blue')").await;
+    let mut reads = RecordedReads::new(&["TABLE counts ORDER BY name", "SELECT count FROM counts WHERE name = 'red'"]);
+    let timestamp = reads.record_results(&client).await;
+    wait_until_archived(&client, "counts", timestamp, 1).await;
+    query_rows(&client, "INSERT INTO tags SELECT repeat(id::text, 250) FROM generate_series(1000, 4999) id").await;
+    for _ in 0..3 {
+        assert_eq!(query_error(&client, "TABLE counts").await.0, "53200");
+        reads.assert_retained(&client).await;
+    }
+}
