@@ -21,6 +21,8 @@ const STATEMENT_INTERVAL: Duration = Duration::from_secs(15);
 const REPEAT_DELAY: Duration = Duration::from_secs(1);
 /// One in this many transactions that stay alive reads at a timestamp whose answers are recomputed.
 const RECOMPUTED_TRANSACTION_INTERVAL: usize = 16;
+/// One in this many leaked subscriptions follows a partitioned table, whose changes outnumber those of any view.
+const TABLE_SUBSCRIPTION_INTERVAL: usize = 3;
 const SNAPSHOT_TOO_OLD: &str = "72000";
 const IDLE_IN_TRANSACTION_TIMEOUT: &str = "25P03";
 
@@ -125,6 +127,8 @@ impl LeakingSession {
         };
         let views = &self.run.workload.views;
         let name = &views[self.get_rank() % views.len()].name;
+        let subscribed_name =
+            if self.get_rank().is_multiple_of(TABLE_SUBSCRIPTION_INTERVAL) { "shipments" } else { name };
         match self.get_kind() {
             LeakKind::IdleTransaction => {
                 self.begin_transaction(&mut connection).await?;
@@ -133,15 +137,18 @@ impl LeakingSession {
             }
             LeakKind::LiveTransaction => self.keep_transaction_alive(&mut connection).await?,
             LeakKind::UnfetchedCursor => {
-                let query =
-                    if self.has_second_form() { format!("SUBSCRIBE {name}") } else { format!("SELECT * FROM {name}") };
+                let query = if self.has_second_form() {
+                    format!("SUBSCRIBE {subscribed_name}")
+                } else {
+                    format!("SELECT * FROM {name}")
+                };
                 connection.query_rows("SET idle_in_transaction_session_timeout = 0").await?;
                 connection
                     .query_rows(&format!("BEGIN READ ONLY; DECLARE leaked CURSOR FOR {query}; FETCH 1 leaked"))
                     .await?;
             }
             LeakKind::StalledSubscriber => {
-                connection.queue_query(&format!("COPY (SUBSCRIBE {name} WITH (PROGRESS)) TO STDOUT"))?
+                connection.queue_query(&format!("COPY (SUBSCRIBE {subscribed_name} WITH (PROGRESS)) TO STDOUT"))?
             }
             LeakKind::StoppedProcess => {
                 self.begin_transaction(&mut connection).await?;
