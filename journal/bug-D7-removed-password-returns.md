@@ -30,4 +30,4 @@ Two stored fields with defaults, and the same in messages. DDL is encoded and de
 
 ## Test
 
-`access`: `neither_a_removed_password_nor_the_password_file_admits_a_role_after_a_restart`
+`access`: `neither_a_removed_password_nor_the_password_file_admits_a_role_after_a_restart_or_restore`

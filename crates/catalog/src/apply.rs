@@ -402,7 +402,7 @@ impl Catalog {
             .ok_or_else(|| SqlError::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist")))
     }
 
-    fn modify_item(&mut self, id: CollectionId) -> SqlResult<&mut Item> {
+    pub(crate) fn modify_item(&mut self, id: CollectionId) -> SqlResult<&mut Item> {
         self.items.get_mut(&id).map(Arc::make_mut).ok_or_else(|| build_dropped_item_error(id))
     }
 

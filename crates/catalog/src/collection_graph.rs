@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_repr::{CollectionId, NodeId, PartitionId};
+use tidemark_repr::{CollectionId, NodeId, PartitionId, Timestamp};
 use tidemark_timeline::{CollectionGraph, FrontierSummary};
 
 use crate::metadata::{Metadata, NodeStatus};
@@ -50,6 +50,11 @@ impl CollectionGraph for Metadata {
     fn list_retentions(&self) -> impl Iterator<Item = (CollectionId, Duration)> {
         let retaining = self.catalog.list_collections().filter(|item| item.get_retain_history_ms() > 0);
         retaining.map(|item| (item.id, Duration::from_millis(item.get_retain_history_ms())))
+    }
+
+    fn find_restore_timestamp(&self, collection: CollectionId) -> Option<Timestamp> {
+        let item = self.catalog.get_item(collection)?;
+        (self.catalog.get_first_timestamp(item) < item.created_at).then_some(item.created_at)
     }
 
     fn list_inputs(&self, collection: CollectionId) -> impl Iterator<Item = CollectionId> {

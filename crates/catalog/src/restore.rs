@@ -16,7 +16,8 @@ use crate::*;
 pub enum RestoreStep {
     /// Adopts the schemas, roles, clusters and identifier counters of this catalog, which has no items.
     Start(Box<Catalog>),
-    /// Adds an item after its dependencies. The cluster of a view is one of the target.
+    /// Adds an item after its dependencies. The cluster of a view is one of the target. A table that exists
+    /// adopts a longer retention.
     AddItem(Box<Item>),
     /// Makes the relations usable.
     Finish,
@@ -89,6 +90,18 @@ impl Catalog {
         self.restores.upgrades.iter().copied().find(|upgraded_at| timestamp < *upgraded_at)
     }
 
+    /// Returns whether this deployment can have served other rows for `timestamp`, from relations that were dropped
+    /// before the last restore.
+    pub fn is_replaced_by_restore(&self, timestamp: Timestamp) -> bool {
+        self.restores.item_id_offset > 0 && self.restores.intervals.last().is_some_and(|last| timestamp < last.end)
+    }
+
+    /// Lists the times between each backup and the end of its restore. Those of an incomplete restore have no end.
+    pub fn list_load_intervals(&self) -> Vec<Range<Timestamp>> {
+        let incomplete = self.restores.incomplete_backup.map(|timestamp| timestamp + 1..Timestamp::MAX);
+        self.restores.intervals.iter().cloned().chain(incomplete).collect()
+    }
+
     pub(crate) fn list_restore_intervals(&self) -> &[Range<Timestamp>] {
         &self.restores.intervals
     }
@@ -124,6 +137,8 @@ impl Catalog {
                 set_id_offset(&mut item, self.restores.item_id_offset);
                 if !self.items.contains_key(&item.id) {
                     self.create_item(item)?;
+                } else if let ItemKind::Table(table) = &mut self.modify_item(item.id)?.kind {
+                    table.retain_history_ms = table.retain_history_ms.max(item.get_retain_history_ms());
                 }
             }
             RestoreStep::Finish => {
@@ -164,8 +179,9 @@ impl Catalog {
             change_times: source.change_times.clone(),
             ..self.clone()
         };
-        // Without a password in the backup, the superuser keeps the one that it has in the target.
-        if source.require_role(DEFAULT_ROLE)?.password_verifier.is_none() {
+        // If the source never set or removed the superuser's password, it keeps the one that it has in the target.
+        let source_role = source.require_role(DEFAULT_ROLE)?;
+        if source_role.password_verifier.is_none() && !source_role.is_password_removed {
             let (role, target_role) = (next.modify_role(DEFAULT_ROLE)?, self.require_role(DEFAULT_ROLE)?);
             role.password_verifier.clone_from(&target_role.password_verifier);
             role.is_password_removed = target_role.is_password_removed;

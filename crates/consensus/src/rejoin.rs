@@ -57,6 +57,12 @@ impl Members {
     pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.target.iter().chain(&self.former).copied()
     }
+
+    /// Returns whether another member has the committed entries of `node`. While a sole member is replaced, first it
+    /// and then its successor has the only copy.
+    pub fn has_peers(&self, node: NodeId) -> bool {
+        self.target.len() > 1 || (self.former.len() > 1 && self.former.contains(&node))
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]

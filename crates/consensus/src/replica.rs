@@ -103,7 +103,7 @@ impl Replica {
             identity: FileIdentity::new(deployment_id, id),
             options: options.clone(),
             disk_space,
-            has_peers: members.list_nodes().any(|member| member != node_id),
+            has_peers: members.has_peers(node_id),
         };
         let snapshots = SnapshotStore::open(&wal_config)?;
         let snapshot = snapshots.get_position();

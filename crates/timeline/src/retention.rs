@@ -36,6 +36,8 @@ pub trait CollectionGraph {
     fn has_collection(&self, collection: CollectionId) -> bool;
     /// Lists the collections that have `RETAIN HISTORY`, with its duration.
     fn list_retentions(&self) -> impl Iterator<Item = (CollectionId, Duration)>;
+    /// Returns the time at which a restore created `collection`, if its retained history precedes that.
+    fn find_restore_timestamp(&self, collection: CollectionId) -> Option<Timestamp>;
     /// Lists the direct inputs of `collection`. Their identifiers are below its own.
     fn list_inputs(&self, collection: CollectionId) -> impl Iterator<Item = CollectionId>;
     /// Lists the placed views, each with the replicas of all its partitions.
@@ -196,6 +198,8 @@ impl RetentionPolicy {
         let mut add_hold = |kind, collection, since| holds.push((None, Hold::new(kind, collection, since)));
         for &(collection, history) in &self.retentions {
             let since = inputs.compute_since(history);
+            // Only the running time after a restore makes the restored history expire.
+            let since = if Some(since) < inputs.graph.find_restore_timestamp(collection) { 0 } else { since };
             let partitions = (inputs.list_archive_uppers)(collection).into_iter();
             let archived = partitions.map(|uppers| self.find_archived_timestamp(uppers)).min().unwrap_or(0);
             add_hold(HoldKind::Retention, collection, since);

@@ -15,6 +15,7 @@ const INGEST_WORKERS: [NodeId; 2] = [NodeId(3), NodeId(4)];
 struct Graph {
     view_retention: Option<Duration>,
     is_worker_up: bool,
+    restore_timestamp: Option<Timestamp>,
 }
 
 impl CollectionGraph for Graph {
@@ -28,6 +29,10 @@ impl CollectionGraph for Graph {
 
     fn list_retentions(&self) -> impl Iterator<Item = (CollectionId, Duration)> {
         self.view_retention.map(|history| (VIEW, history)).into_iter()
+    }
+
+    fn find_restore_timestamp(&self, _: CollectionId) -> Option<Timestamp> {
+        self.restore_timestamp
     }
 
     fn list_inputs(&self, collection: CollectionId) -> impl Iterator<Item = CollectionId> {
@@ -66,7 +71,7 @@ impl Fixture {
         let [hold_lease, default_history, resume_history] = [5, 1, 60].map(Duration::from_secs);
         Self {
             policy: RetentionPolicy::new(RetentionConfig { hold_lease, default_history, resume_history }, [], 0),
-            graph: Graph { view_retention: None, is_worker_up: true },
+            graph: Graph { view_retention: None, is_worker_up: true, restore_timestamp: None },
             summary: FrontierSummary::default(),
             skipped_time: SkippedTime::default(),
             archive_uppers: vec![0; 3],
@@ -106,6 +111,16 @@ fn retained_history_excludes_outages() {
     assert_eq!(fixture.build_compaction(100_000).get_since(VIEW), 70_000);
     fixture.skipped_time.record_cut(CutTime::new(100_000, 500_000, 10, true));
     assert_eq!(fixture.build_compaction(501_000).get_since(VIEW), 71_000);
+}
+
+#[test]
+fn restored_history_expires_only_by_the_running_time_after_the_restore() {
+    let mut fixture = Fixture::new();
+    fixture.graph.view_retention = Some(Duration::from_secs(30));
+    fixture.graph.restore_timestamp = Some(90_000);
+    for (published, expected_since) in [(100_000, 0), (119_000, 0), (121_000, 91_000)] {
+        assert_eq!(fixture.build_compaction(published).find_hold(HoldKind::Retention, VIEW), Some(expected_since));
+    }
 }
 
 #[test]

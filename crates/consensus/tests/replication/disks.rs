@@ -130,6 +130,21 @@ async fn corrupt_log_is_recovered_from_peers() {
 }
 
 #[tokio::test]
+async fn a_sole_member_keeps_its_corrupt_log_while_it_is_being_replaced() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.commit_entries(50).await;
+    cluster.stop_node(1).await;
+    let segments = cluster.list_files(1, "wal");
+    let mut bytes = fs::read(&segments[0]).unwrap();
+    *bytes.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 0xff;
+    fs::write(&segments[0], &bytes).unwrap();
+    cluster.former_members = std::mem::replace(&mut cluster.members, vec![2]);
+    let error = cluster.start_node(1).await.err().expect("the member started").to_string();
+    assert!(error.contains("repair the file"), "{error}");
+    assert_eq!((cluster.list_files(1, "wal"), fs::read(&segments[0]).unwrap()), (segments, bytes));
+}
+
+#[tokio::test]
 async fn locked_and_foreign_directories_are_refused() {
     let mut cluster = Cluster::start(1).await;
     let committed = cluster.commit_entries(1).await;

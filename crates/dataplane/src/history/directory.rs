@@ -256,7 +256,13 @@ impl HistoryDirectory {
 
     /// Removes what no hold needs, and then what exceeds the quota. `find_since` returns the time from which a partition
     /// is held, and whether it is an archive. Returns the size of the remaining files.
-    pub(crate) fn expire_files(&self, find_since: impl Fn(PartitionId) -> (Timestamp, bool)) -> u64 {
+    ///
+    /// The quota omits the files that restores add in their `load_intervals`, for which their sources needed no space.
+    pub(crate) fn expire_files(
+        &self,
+        find_since: impl Fn(PartitionId) -> (Timestamp, bool),
+        load_intervals: &[Range<Timestamp>],
+    ) -> u64 {
         let mut state = self.state.lock();
         let mut usages = Vec::new();
         for partition in Vec::from_iter(state.partitions.keys().copied()) {
@@ -276,7 +282,10 @@ impl HistoryDirectory {
         }
         loop {
             let total_bytes = usages.iter().map(|(.., byte_count)| byte_count).sum();
-            if total_bytes <= self.quota_bytes {
+            let archives = usages.iter().filter(|(_, is_archive, _)| *is_archive);
+            let restore_bytes =
+                archives.map(|(partition, ..)| state.partitions[partition].count_restore_bytes(load_intervals));
+            if total_bytes <= self.quota_bytes || total_bytes - restore_bytes.sum::<u64>() <= self.quota_bytes {
                 return total_bytes;
             }
             // Archives cannot be computed again, so they go last.

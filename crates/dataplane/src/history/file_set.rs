@@ -46,6 +46,23 @@ impl FileSet {
         self.snapshots.iter().chain(&self.changes).map(|file| file.byte_count).sum()
     }
 
+    /// Returns the size of the files with which the archive has started again in the `load_intervals` of restores, while
+    /// it has files of their backups. They are the next snapshot, and whatever the load has added to it.
+    pub(super) fn count_restore_bytes(&self, load_intervals: &[Range<Timestamp>]) -> u64 {
+        let first_files = self.snapshots.first().into_iter().chain(self.changes.first());
+        let first_upper = first_files.map(|file| file.extent.upper).min();
+        let is_added_by = |extent: Extent, load: &Range<Timestamp>| match extent.is_snapshot() {
+            true => {
+                let timestamp = extent.get_last_timestamp();
+                load.contains(&timestamp) || self.find_next_snapshot(load.start - 1) == Some(timestamp)
+            }
+            false => load.contains(&extent.lower),
+        };
+        let loads = load_intervals.iter().filter(|load| first_upper <= Some(load.start));
+        let files = self.snapshots.iter().chain(&self.changes);
+        files.filter(|file| loads.clone().any(|load| is_added_by(file.extent, load))).map(|file| file.byte_count).sum()
+    }
+
     /// Lists the files without keeping them on disk.
     pub(super) fn list_weak_files(&self) -> Vec<Weak<HistoryFile>> {
         self.snapshots.iter().chain(&self.changes).map(Arc::downgrade).collect()

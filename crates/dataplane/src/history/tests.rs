@@ -99,7 +99,7 @@ async fn a_verification_cannot_open_a_file_whose_deletion_has_started() {
     }
     let listed_files = directory.get_files(PARTITION).list_weak_files();
     let open_file = listed_files[0].upgrade().unwrap();
-    directory.expire_files(|_| (u64::MAX, false));
+    directory.expire_files(|_| (u64::MAX, false), &[]);
     let count_readable_files = async { listed_files.iter().filter_map(std::sync::Weak::upgrade).count() };
     assert_eq!(tokio::join!(biased; directory.delete_obsolete_files(), count_readable_files).1, 1);
     assert_eq!(tidemark_runtime::fs::list_directory(path.path()).unwrap(), std::slice::from_ref(&open_file.path));

@@ -46,7 +46,8 @@ pub(super) async fn maintain_files(host: Arc<HostState>) {
         metrics::counter!(name).increment(0);
     }
     loop {
-        let file_bytes = host.history.expire_files(|partition| find_file_since(&host, partition));
+        let load_intervals = host.cluster.get_metadata().catalog.list_load_intervals();
+        let file_bytes = host.history.expire_files(|partition| find_file_since(&host, partition), &load_intervals);
         metrics::gauge!("tidemark_history_file_bytes").set(file_bytes as f64);
         host.history_server.expire_cursors();
         host.history.delete_obsolete_files().await;

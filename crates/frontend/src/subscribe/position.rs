@@ -59,6 +59,10 @@ pub fn check_resume_time(
     lineage: &Lineage,
     catalog: &Catalog,
 ) -> SqlResult<()> {
+    if catalog.is_replaced_by_restore(as_of) {
+        let message = format!("timestamp {as_of} precedes a restore that can have replaced the rows of that time");
+        return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a snapshot."));
+    }
     let is_other_build = lineage.is_before_first_epoch(as_of) || lineage.find_upgrade_after(as_of).is_some();
     if is_other_build && !is_table_projection {
         let message = format!("timestamp {as_of} precedes an upgrade that can have changed the result of the query");

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tidemark_catalog::Catalog;
 use tidemark_client::{HistoryClient, HistorySource};
 use tidemark_dataplane::{ArchiveCopier, HistoryDirectory, HistoryFile, upload_file};
@@ -100,7 +100,7 @@ pub(super) fn list_files(manifest: &Manifest, directory: &Path) -> anyhow::Resul
     Ok(files)
 }
 
-/// Adds `file` to every copy of `archive` whose worker is up. The others copy it from those.
+/// Adds `file` to every copy of `archive` whose worker accepts it, and to a majority. The others copy it from those.
 pub(super) async fn restore_file(
     client: &HistoryClient,
     archive: PartitionId,
@@ -127,7 +127,11 @@ async fn upload_to_replicas(
     let replicas = metadata.get_archive_replicas(archive);
     let targets = replicas.iter().filter(|node| !client.is_node_down(**node));
     let uploads = targets.map(|node| upload_file(client, HistorySource::new(*node, archive), file.clone()));
-    let upload_count = futures::future::try_join_all(uploads).await?.len();
-    ensure!(upload_count > replicas.len() / 2, "only {upload_count} of its {} ingest workers are up", replicas.len());
-    Ok(())
+    let results = futures::future::join_all(uploads).await;
+    let upload_count = results.iter().filter(|result| result.is_ok()).count();
+    if upload_count > replicas.len() / 2 {
+        return Ok(());
+    }
+    results.into_iter().collect::<anyhow::Result<()>>()?;
+    bail!("only {upload_count} of its {} ingest workers are up", replicas.len())
 }

@@ -80,9 +80,14 @@ impl Restorer<'_> {
     async fn run_steps(&self, start: CatalogOp) -> anyhow::Result<Timestamp> {
         let control = self.control;
         control.execute_ddl(vec![start]).await.context("cannot create the schemas and roles")?;
-        let (tables, others) = self.source.list_items().map(Arc::as_ref).partition(|item| item.as_table().is_some());
-        self.add_items(tables).await.context("cannot create the tables")?;
+        let (tables, others): (Vec<_>, _) =
+            self.source.list_items().map(Arc::as_ref).partition(|item| item.as_table().is_some());
+        // An archive of the load would take the quota from the restored history.
+        let unretained_tables = Vec::from_iter(tables.iter().copied().map(copy_without_retention));
+        self.add_items(unretained_tables.iter().collect()).await.context("cannot create the tables")?;
         self.load_tables().await?;
+        let retained_tables = tables.into_iter().filter(|table| table.get_retain_history_ms() > 0);
+        self.add_items(retained_tables.collect()).await.context("cannot set the retention of the tables")?;
         self.add_items(others).await.context("cannot create the views and indexes")?;
         self.load_history().await?;
         // This cut follows those of all rows, so its publication covers them.
@@ -142,6 +147,14 @@ impl Restorer<'_> {
         });
         stream::iter(loads).buffer_unordered(CONCURRENT_PARTITION_COUNT).try_collect().await
     }
+}
+
+fn copy_without_retention(item: &Item) -> Item {
+    let mut item = item.clone();
+    if let ItemKind::Table(table) = &mut item.kind {
+        table.retain_history_ms = 0;
+    }
+    item
 }
 
 fn verify_backup(directory: &Path) -> anyhow::Result<(Manifest, Catalog)> {

@@ -2,7 +2,7 @@
 
 use tokio_postgres::NoTls;
 
-use crate::common::{TestCluster, query_rows};
+use crate::common::{TestCluster, query_rows, restore_backup};
 use crate::connect_to;
 
 fn format_url(cluster: &TestCluster, credentials: &str) -> String {
@@ -21,11 +21,12 @@ async fn assert_refused(cluster: &TestCluster, credentials: [&str; 3]) {
 }
 
 #[tokio::test]
-async fn neither_a_removed_password_nor_the_password_file_admits_a_role_after_a_restart() {
+async fn neither_a_removed_password_nor_the_password_file_admits_a_role_after_a_restart_or_restore() {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, "initial\n").unwrap();
     let file_flag = format!("--set=frontend.superuser-password-file={}", file.path().display());
-    let mut cluster = TestCluster::start(&["--coordinators=1", "--frontends=1", "--ingest-workers=1", &file_flag]);
+    let flags = ["--coordinators=1", "--frontends=1", "--ingest-workers=1", &file_flag];
+    let mut cluster = TestCluster::start(&flags);
     let client = connect_to(&format_url(&cluster, "postgres:initial")).await;
     query_rows(&client, "CREATE USER ada PASSWORD 'a'; CREATE USER bob PASSWORD 'b'; CREATE USER eve PASSWORD 'e'")
         .await;
@@ -33,6 +34,10 @@ async fn neither_a_removed_password_nor_the_password_file_admits_a_role_after_a_
     query_rows(&client, "ALTER ROLE postgres PASSWORD NULL").await;
     let removed = ["ada:a", "bob:b", "postgres:initial"];
     assert_refused(&cluster, removed).await;
+    let restored = TestCluster::start(&flags);
+    restore_backup(&cluster, &restored);
+    assert_refused(&restored, removed).await;
+    connect_to(&format_url(&restored, "eve:e")).await;
     cluster.crash_and_restart();
     assert_refused(&cluster, removed).await;
     let client = connect_to(&format_url(&cluster, "eve:e")).await;

@@ -150,6 +150,16 @@ fn spawn_supervisor(directory: &Path, flags: &[String]) -> Child {
     command.args(["up", "--port=0", "--data-dir"]).arg(directory).args(flags).stdout(Stdio::null()).spawn().unwrap()
 }
 
+/// Restores a new backup of `original` into `restored`.
+pub fn restore_backup(original: &TestCluster, restored: &TestCluster) {
+    let directory = tempfile::tempdir().unwrap();
+    let backup_path = directory.path().join("backup");
+    for (cluster, command) in [(original, "backup"), (restored, "restore")] {
+        let output = cluster.run_tool(&[command, backup_path.to_str().unwrap()]);
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
 /// Runs `sql` through the simple protocol and returns each row as its values joined by `|`.
 pub async fn query_rows(client: &Client, sql: &str) -> Vec<String> {
     format_rows(&client.simple_query(sql).await.unwrap_or_else(|error| panic!("{sql}: {error:?}")))

@@ -7,6 +7,7 @@ mod common;
 mod limits;
 mod replacements;
 mod replays;
+mod restores;
 mod resumes;
 mod slow_views;
 mod unreadable_files;

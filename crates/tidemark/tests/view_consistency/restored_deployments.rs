@@ -1,16 +1,7 @@
 //! Which history a restored deployment serves.
 
-use crate::common::{TestCluster, query_error, query_rows};
+use crate::common::{query_error, query_rows, restore_backup};
 use crate::{commit_write, start_with_statements};
-
-fn restore_backup(original: &TestCluster, restored: &TestCluster) {
-    let directory = tempfile::tempdir().unwrap();
-    let backup_path = directory.path().join("backup");
-    for (cluster, command) in [(original, "backup"), (restored, "restore")] {
-        let output = cluster.run_tool(&[command, backup_path.to_str().unwrap()]);
-        assert!(output.status.success(), "{output:?}");
-    }
-}
 
 #[tokio::test]
 async fn a_position_is_accepted_only_by_the_deployment_that_it_comes_from() {
@@ -67,4 +58,25 @@ async fn restored_history_is_readable_through_the_plain_views_of_its_time() {
     for view in ["later", "replaced", "unretained"] {
         assert_eq!(query_error(&client, &format!("SELECT * FROM {view} AS OF {timestamp}")).await.0, "72000", "{view}");
     }
+}
+
+#[tokio::test]
+async fn a_position_of_the_target_does_not_continue_on_the_restored_history() {
+    let schema = ["CREATE TABLE docks (id int PRIMARY KEY) WITH (RETAIN HISTORY FOR '1h')"];
+    let (original, original_client) = start_with_statements(&schema).await;
+    let (target, client) = start_with_statements(&schema).await;
+    let old_position = commit_write(&client, "INSERT INTO docks VALUES (1)").await;
+    query_rows(&original_client, &format!("SELECT * FROM docks AS OF {}", old_position + 1)).await;
+    query_rows(&client, "DROP TABLE docks").await;
+    restore_backup(&original, &target);
+
+    let identity = query_rows(&client, "SHOW deployment_identity").await.remove(0);
+    let format_resume = |as_of, up_to| {
+        format!("SUBSCRIBE docks WITH (SNAPSHOT = false, DEPLOYMENT = '{identity}') AS OF {as_of} UP TO {up_to}")
+    };
+    let (state, message) = query_error(&client, &format_resume(old_position, old_position + 1)).await;
+    assert!(state == "72000" && message.contains("precedes a restore"), "{state}: {message}");
+    let position = commit_write(&client, "INSERT INTO docks VALUES (2)").await;
+    let timestamp = commit_write(&client, "INSERT INTO docks VALUES (3)").await;
+    assert_eq!(query_rows(&client, &format_resume(position, timestamp + 1)).await, [format!("{timestamp}|1|3")]);
 }
