@@ -12,6 +12,9 @@ its rows. `repeat_for_domain` adds the domain to the positional plan. A first ve
 the comparison with PostgreSQL showed. `EXISTS` and an inner `LATERAL` whose only correlation is a filter stay plain joins, as PostgreSQL
 plans them.
 
+Above a security barrier, `id = o.id + 1` then could not reach the join with the domain, and 100,000 rows took over 10 s. The outer operand
+of such an equality is now a column of the domain.
+
 **Cost.** Such a subquery does the view's work above the volatile call for each outer row. A second reference to such a `WITH` query gives
 the documented 0A000, except in a stored view, which keeps its earlier result.
 

@@ -12,6 +12,9 @@ their syntax, and a second binding of a subquery has other columns. The parser f
 that have a subquery. That was first done for grouping sets too, but PostgreSQL 15 evaluates `1 + (subquery)` again there, so that it is not
 NULL in a total; those queries are bound as before. An explicit `ROW` is one key.
 
+**Remaining difference.** With grouping sets, a correlated subquery key matches a whole item of the select list or of `ORDER BY`, and an
+argument of `GROUPING`. Elsewhere it gives 42803 if it reads an ungrouped column. PostgreSQL 15 takes that column from an arbitrary row of the group.
+
 **Cost.** As in PostgreSQL, `SELECT a ... GROUP BY ROW(a, b)` gives 42803. A stored view may still do that, except with grouping sets.
 
 **Test.** `parameters_subqueries_and_rows_are_group_keys` (relational).

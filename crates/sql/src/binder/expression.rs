@@ -14,7 +14,8 @@ use crate::ast::{Expr, QueryBody};
 impl Binder<'_> {
     pub(super) fn bind_expression(&mut self, expression: &Expr) -> SqlResult<Typed> {
         let has_sibling = std::mem::take(&mut self.derived_names.has_operand);
-        let value = match self.find_subquery_key(expression) {
+        // With grouping sets, PostgreSQL's second evaluation of a subquery shows: it is not NULL where the key is.
+        let value = match self.find_subquery_key(expression).filter(|_| !self.get_frame().has_grouping_sets) {
             Some(key) => Ok(key),
             None => self.bind_syntax(expression).map(|value| self.replace_set_key(value)),
         };

@@ -127,7 +127,8 @@ impl Binder<'_> {
             )));
         }
         let first_reference = self.references.len();
-        let arguments = self.bind_expressions(arguments)?;
+        let bind_key = |key| self.find_subquery_key(key).map_or_else(|| self.bind_expression(key), Ok);
+        let arguments = arguments.iter().map(bind_key).collect::<SqlResult<Vec<_>>>()?;
         let id = self.allocate_column(false);
         let frame = self.find_aggregating_frame(first_reference)?;
         // Of several equal keys, it describes the one that `GROUP BY` names first.

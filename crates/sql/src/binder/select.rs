@@ -287,8 +287,6 @@ impl Binder<'_> {
             if let Source::Syntax(syntax) = source
                 && self.get_frame().steps.len() > step_count
                 && only_target.is_none()
-                // With grouping sets, PostgreSQL's second evaluation shows: it is not NULL where the key is.
-                && !has_sets
             {
                 self.derived_names.copy_collation(&value, id);
                 self.get_frame().subquery_keys.push((syntax.clone(), key));

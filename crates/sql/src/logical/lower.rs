@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 
+use tidemark_expr::clock::uses_mz_now;
 use tidemark_expr::{
     AggregateKind, ColumnOrder, Comparison, Function, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr, WindowExpr,
     resolve_function,
@@ -196,6 +197,10 @@ impl Lowering {
         LocalId(self.next_local_id - 1)
     }
 
+    fn allocate_column(&mut self) -> ColumnId {
+        FIRST_ROW_ID_COLUMN - 1 - self.allocate_local_id().0 as usize
+    }
+
     /// Gives the bindings of the inlined `plan` identifiers that the statement does not use yet.
     pub fn renumber_local_ids(&mut self, plan: &mut RelationExpr) {
         let mut renumbered = BTreeMap::new();
@@ -288,7 +293,7 @@ impl Lowering {
         }
         let (mut all_columns, mut predicates) = (Vec::new(), Vec::new());
         for domain_column in &domain.columns {
-            let column = FIRST_ROW_ID_COLUMN - 1 - self.allocate_local_id().0 as usize;
+            let column = self.allocate_column();
             all_columns.push(column);
             predicates.push(ScalarExpr::new_call(
                 Function::IsNotDistinct,
@@ -357,6 +362,28 @@ impl Lowering {
         Ok(joined)
     }
 
+    /// Moves each operand of an equality filter of `node` that is computed from `free` columns alone to `operands`. The
+    /// equality then passes the barrier of a volatile view, below which it is the key of the join with the domain.
+    fn extract_outer_operands(
+        &mut self,
+        node: &mut Node,
+        free: &ColumnSet,
+        operands: &mut Vec<(ColumnId, ScalarExpr)>,
+    ) {
+        node.list_inputs_mut().into_iter().for_each(|input| self.extract_outer_operands(input, free, operands));
+        let Node::Unary { operator: Operator::Filter(predicates), .. } = node else { return };
+        for predicate in predicates.iter_mut().filter(|term| matches!(term.as_comparison(), Some((Comparison::Eq, ..))))
+        {
+            predicate.visit_children_mut(|operand| {
+                let is_outer = reads_any(operand, free) && operand.list_columns().is_subset(free);
+                if is_outer && operand.as_column().is_none() && !operand.is_volatile() && !uses_mz_now(operand) {
+                    let id = self.allocate_column();
+                    operands.push((id, std::mem::replace(operand, ScalarExpr::Column(id))));
+                }
+            });
+        }
+    }
+
     /// Joins `left`, which has every free column of `right`.
     fn lower_join(
         &mut self,
@@ -378,6 +405,14 @@ impl Lowering {
             return apply_row_function(left, right)?.filter(on);
         }
         let mut columns: Vec<_> = free.iter().copied().collect();
+        if right.has_leaf_scalar(ScalarExpr::is_volatile) {
+            let mut operands = Vec::new();
+            self.extract_outer_operands(&mut right, &free, &mut operands);
+            for (id, operand) in operands {
+                left.define_column(id, operand)?;
+                columns.push(id);
+            }
+        }
         for (id, representation) in free.iter().filter_map(|id| self.representations.get_key_value(id)) {
             // The binder allocates identifiers upward from zero, so this one is unused.
             let representation_id = ColumnId::MAX - id;

@@ -30,7 +30,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "information_schema.tables",
         "table_catalog name, table_schema name, table_name name, table_type varchar, is_insertable_into varchar",
         |catalog, rows| {
-            for class in list_tables(catalog, rows.user) {
+            for class in list_tables(catalog, rows.user, |_| true) {
                 push_row!(rows, {
                     table_catalog: DATABASE_NAME, table_schema: class.schema, table_name: class.name,
                     table_type: if class.kind == "r" { "BASE TABLE" } else { "VIEW" }, is_insertable_into: format_flag(class.kind == "r"),
@@ -107,11 +107,17 @@ fn list_privileges(catalog: &Catalog, user: &str, owner: &str, grants: &Grants) 
     privileges.filter(|privilege| catalog.has_privilege(user, *privilege, owner, grants)).collect()
 }
 
-/// Returns the tables and views on which the role `user` has a privilege.
-fn list_tables<'a>(catalog: &'a Catalog, user: &'a str) -> impl Iterator<Item = Class<'a>> {
+/// Returns the tables and views on which the role `user` has a privilege that `is_sufficient`.
+fn list_tables<'a>(
+    catalog: &'a Catalog,
+    user: &'a str,
+    is_sufficient: fn(Privilege) -> bool,
+) -> impl Iterator<Item = Class<'a>> {
     let tables = list_classes(catalog).filter(|class| matches!(class.kind, "r" | "v"));
-    tables.filter(|class| {
-        class.grants.is_none_or(|grants| !list_privileges(catalog, user, class.owner, grants).is_empty())
+    tables.filter(move |class| {
+        class
+            .grants
+            .is_none_or(|grants| list_privileges(catalog, user, class.owner, grants).into_iter().any(is_sufficient))
     })
 }
 
@@ -140,7 +146,7 @@ fn get_precision(scalar_type: ScalarType) -> (Option<i32>, Option<i32>) {
 }
 
 fn build_columns(catalog: &Catalog, rows: &mut Rows<'_>) {
-    for class in list_tables(catalog, rows.user) {
+    for class in list_tables(catalog, rows.user, |privilege| privilege != Privilege::Delete) {
         for (Attribute { column, default }, position) in class.attributes.iter().zip(1..) {
             let scalar_type = column.scalar_type;
             let (data_type, type_name) = match scalar_type {

@@ -1,4 +1,4 @@
-//! The owner of an index, and the schema privileges that an owner needs.
+//! Ownership and privileges, compared with PostgreSQL.
 
 use tidemark_conformance::ScratchPostgres;
 
@@ -48,6 +48,19 @@ async fn an_owner_needs_privileges_on_the_schema() {
         ("keeper", "GRANT SELECT ON yard.gates TO PUBLIC -- fails"),
         ("keeper", "DROP INDEX yard.by_id -- fails"),
         ("keeper", "DROP TABLE yard.gates -- fails"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn the_delete_privilege_lists_a_table_without_its_columns() {
+    let list_columns = "SELECT column_name FROM information_schema.columns WHERE table_schema = 'yard' ORDER BY 1";
+    compare_statements(&[
+        ("postgres", "REVOKE keeper FROM builder; GRANT DELETE ON yard.gates TO builder"),
+        ("builder", "SELECT table_name FROM information_schema.tables WHERE table_schema = 'yard'"),
+        ("builder", list_columns),
+        ("postgres", "GRANT UPDATE ON yard.gates TO builder"),
+        ("builder", list_columns),
     ])
     .await;
 }

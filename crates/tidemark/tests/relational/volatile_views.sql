@@ -9,10 +9,13 @@ CREATE VIEW full_joined AS SELECT b.id, 1 AS k, token FROM tokens a FULL JOIN t 
 CREATE VIEW nested AS SELECT (SELECT count(*) FROM t WHERE id < a.id) AS id, k, token FROM tokens a;
 CREATE VIEW combined AS SELECT generate_series(k, 2) AS id, k, token FROM tokens UNION SELECT 9, 1, 'x' EXCEPT SELECT 0, 0, '';
 CREATE VIEW shared AS WITH w AS MATERIALIZED (TABLE tokens) TABLE w;
+CREATE VIEW guarded WITH (security_barrier) AS SELECT * FROM tokens WHERE id > 1;
 -- views: on
 SELECT k FROM t;
 INSERT INTO t SELECT g, 1 FROM generate_series(1, 12) g;
 -- views: off
+SELECT count(DISTINCT (SELECT token FROM guarded WHERE id = o.k + 1)) FROM t o;
+SELECT count(CASE WHEN id > 1 THEN (SELECT token FROM guarded WHERE id = 12 / (o.id - 1)) END) FROM t o;
 SELECT count(DISTINCT (SELECT token FROM tokens WHERE id = o.k)) FROM t o;
 SELECT count(DISTINCT (SELECT max(u::text) FROM (VALUES (gen_random_uuid()), (NULL)) v (u) WHERE o.k = 1)) FROM t o;
 SELECT count(*), sum(s.id), count(DISTINCT token) FROM t o, LATERAL (SELECT * FROM tokens WHERE k = o.k LIMIT 99) s;
