@@ -39,3 +39,12 @@ Without a bound, a view that fails under steady writes would need more probes th
 
 The archive can wait 60 s longer. `only_the_times_above_the_memory_limit_are_missing_from_the_archive` now has a recovery of a few cuts between two failures of 1.5 s.
 The times at which a view does exceed its limit have no result to retain: a read gave 53200 at those times too.
+
+## Temporal views
+
+A temporal view changes only when an input does or a row reaches a bound. Before each snapshot, the replay now computes the next bound from the input rows, which
+needs no state, and probes exactly at the earlier of the two. That costs one more pass over the snapshot of a temporal view's replay.
+Test: `a_temporal_view_restores_a_few_milliseconds_between_two_failures` (history).
+
+The search remains for a temporal filter that reads a join or an aggregate, because its bounds need the state that may exceed the limit
+(`short_recovery_is_not_archived.py`), and after the 60 s. Each probe is a snapshot at the limit, so no bound on the archive's delay covers any number of them.

@@ -35,3 +35,15 @@ On disks that are nearly full, retained history now stops writes until space is 
 ## Test
 
 `a_checkpoint_without_space_keeps_the_changes_that_an_archive_lacks` in `ingest/src/checkpoint/tests.rs`.
+
+## A view's changes
+
+A compute worker cannot refuse writes, but its views can wait. At the first bound, a view under an `archive` hold with more than 4 MiB of changes now takes no further
+step, also within an advance. Its inputs keep their changes, and refuse writes in turn. It continues once a disk has space or the retention is reset.
+
+Replaying the dropped changes later was rejected: a replay needs the worker's own disk, which is the one that is full.
+
+Cost: such a view lags, so its strict reads wait. Still open: a view that is rebuilt meanwhile gives up the times that it cannot write for 10 minutes, and one timestamp with
+more than 512 MiB of output can pass the second bound.
+
+Test: `a_view_waits_before_retained_changes_that_fit_no_file_are_dropped` (history).

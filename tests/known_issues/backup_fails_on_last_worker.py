@@ -1,6 +1,6 @@
 """The tables of the last surviving ingest worker must be available to a backup without deleting their history.
 
-Steps: a table gets RETAIN HISTORY by ALTER (`--control`: at its creation). All three workers archive it. Two of them die.
+Steps: the retention of a view is extended after history has expired (`--control`: before). Two of three workers die.
 Expected: the backup succeeds, with a warning if need be, as before the fix of D28.
 """
 
@@ -10,12 +10,19 @@ from harness import wait_until
 from operations import IS_CONTROL, OperatedCluster, report_result
 
 cluster = OperatedCluster(frontend_count=1, flags={"coordinator": ["--default-history=1s"]})
-connection, option = cluster.open_connection(), "(RETAIN HISTORY FOR '1h')"
-connection.run_query("CREATE TABLE scans (id int PRIMARY KEY)" + (f" WITH {option}" if IS_CONTROL else ""))
+connection = cluster.open_connection()
+connection.run_query("CREATE TABLE scans (id int PRIMARY KEY)")
 connection.run_query("INSERT INTO scans VALUES (1)")
-time.sleep(4)
-connection.run_query(f"ALTER TABLE scans SET {option}")
-assert wait_until(lambda: len(connection.run_query("SELECT 1 FROM tidemark.archives")) == 3, 40), "no archive"
+connection.run_query(
+    f"CREATE MATERIALIZED VIEW labels WITH (RETAIN HISTORY FOR '{'1h' if IS_CONTROL else '1s'}') AS "
+    "SELECT rpad(id::text, 5000, 'x') FROM scans"
+)
+[(timestamp,)] = connection.run_query("SELECT mz_now() FROM labels")
+for _ in range(5):
+    connection.run_query("UPDATE scans SET id = id + 1")
+archive_query = f"SELECT 1 FROM tidemark.archives WHERE {'upper' if IS_CONTROL else 'since'} > {timestamp}"
+assert wait_until(lambda: len(connection.run_query(archive_query)) == 3, 60), "the archives have not advanced"
+connection.run_query("ALTER MATERIALIZED VIEW labels SET (RETAIN HISTORY FOR '1h')")
 cluster.wait_until_ready()
 cluster.kill_nodes("ingest-00", "ingest-01")
 time.sleep(4)

@@ -1,5 +1,6 @@
 """A replay must restore a time at which its temporal view does not fail, also between two intervals in which it does.
 
+Its temporal filter reads an aggregate.
 Steps: while the compute worker is down, the view's input exceeds `--view-memory-limit-bytes` twice for `FAILURE_SECONDS`,
 with a short recovery in between. The restarted worker replays these times. `--control` omits the second failure.
 Expected: the time of the recovery is readable.
@@ -35,7 +36,7 @@ connection.run_query("CREATE TABLE notes (id int PRIMARY KEY, body text)")
 connection.run_query("INSERT INTO notes VALUES (1, 'first')")
 connection.run_query(
     "CREATE MATERIALIZED VIEW bodies WITH (RETAIN HISTORY FOR '1h') AS SELECT count(DISTINCT body) FROM notes "
-    "WHERE mz_now() > id"
+    "HAVING mz_now() > count(*)"
 )
 assert connection.run_query("SELECT * FROM bodies") == [("1",)]
 cluster.kill_nodes("compute-00")

@@ -290,6 +290,7 @@ impl Catalog {
                 inherited_ordinal: None,
                 name: name.clone(),
                 created_at: timestamp,
+                retention_start: 0,
                 owner: owner.clone(),
                 grants: Grants::new(),
                 create_sql: create_sql.clone(),
@@ -323,11 +324,18 @@ impl Catalog {
             CatalogOp::AddColumn { table, column, default, existing_value } => {
                 self.add_column(*table, column, default, existing_value, timestamp)?;
             }
-            CatalogOp::SetRetainHistory { id, retain_history_ms } => match &mut self.modify_item(*id)?.kind {
-                ItemKind::Table(table) => table.retain_history_ms = *retain_history_ms,
-                ItemKind::MaterializedView(view) => view.retain_history_ms = *retain_history_ms,
-                _ => return Err(SqlError::internal(format!("item {id} is not a collection"))),
-            },
+            CatalogOp::SetRetainHistory { id, retain_history_ms } => {
+                let item = self.modify_item(*id)?;
+                let was_retained = item.get_retain_history_ms() > 0;
+                match &mut item.kind {
+                    ItemKind::Table(table) => table.retain_history_ms = *retain_history_ms,
+                    ItemKind::MaterializedView(view) => view.retain_history_ms = *retain_history_ms,
+                    _ => return Err(SqlError::internal(format!("item {id} is not a collection"))),
+                }
+                if !was_retained {
+                    item.retention_start = timestamp;
+                }
+            }
             CatalogOp::SetPartitionCount { id, partition_count } => match &mut self.modify_item(*id)?.kind {
                 ItemKind::MaterializedView(view) => view.partition_count = *partition_count,
                 _ => return Err(SqlError::internal(format!("item {id} is not a materialized view"))),

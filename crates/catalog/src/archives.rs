@@ -26,7 +26,7 @@ impl Catalog {
     /// Returns whether the archives of `collection` need no time between `from` and `since`, because those precede its
     /// retention or are times of a restore.
     pub fn is_unretained_gap(&self, collection: CollectionId, from: Timestamp, since: Timestamp) -> bool {
-        self.get_item(collection).is_some_and(|item| since <= self.get_first_timestamp(item))
+        self.get_item(collection).is_some_and(|item| since <= item.retention_start)
             || self.list_restore_intervals().iter().any(|interval| interval.start <= from + 1 && since <= interval.end)
     }
 }

@@ -39,6 +39,10 @@ pub struct Item {
     pub name: QualifiedName,
     /// The timestamp of the operation that created the item.
     pub created_at: Timestamp,
+    /// The time of the `ALTER` that first retained its history, or the first time of a restored history. It is 0 if an
+    /// earlier release did either, or if there was neither.
+    #[serde(default)]
+    pub retention_start: Timestamp,
     /// The role that created the item.
     pub owner: String,
     /// The privileges of other roles.

@@ -175,7 +175,10 @@ impl<'a> Restoration<'a> {
             Interruption::Input(StreamError::Compacted { timestamp, since, .. })
                 if timestamp.max(cursor) < since.min(attempt.last) =>
             {
-                self.plan.record_loss(timestamp.max(cursor), since.min(attempt.last));
+                // A stream waits for workers that are down only while its own time is held. They may have the later ones.
+                if timestamp >= self.view.get_required_since() {
+                    self.plan.record_loss(timestamp.max(cursor), since.min(attempt.last));
+                }
                 self.retries.compacted_count += 1;
                 tokio::time::sleep(COMPACTED_RETRY_DELAY).await;
             }

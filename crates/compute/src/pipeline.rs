@@ -142,6 +142,12 @@ impl Pipeline {
         self.dataflow.get_next_wakeup()
     }
 
+    /// See [`Dataflow::predict_next_wakeup`]. `advance` must have the snapshot.
+    pub fn predict_next_wakeup(&mut self, advance: &StreamAdvance) -> Option<Timestamp> {
+        let snapshot = advance.updates.iter().take_while(|update| update.batch.timestamp <= self.as_of);
+        self.dataflow.predict_next_wakeup(snapshot.map(|update| (self.source_indexes[update.source], &update.batch)))
+    }
+
     /// Waits for the next complete timestamps of all inputs. Cancel safe. It must not be called after an error.
     pub async fn receive_advance(&mut self) -> Result<StreamAdvance, StreamError> {
         let wakeup = self.get_next_wakeup().unwrap_or(Timestamp::MAX);
@@ -154,13 +160,22 @@ impl Pipeline {
                 advance
             }
         };
-        let limit = wakeup.saturating_add(MAX_TEMPORAL_ADVANCE_MS);
+        self.split_advance(&mut advance, wakeup.saturating_add(MAX_TEMPORAL_ADVANCE_MS));
+        Ok(advance)
+    }
+
+    /// Leaves the times of `advance` from `limit` on to the next receive. It must be the last one that was received.
+    pub fn split_advance(&mut self, advance: &mut StreamAdvance, limit: Timestamp) {
         if limit < advance.upper {
             let update_count = advance.updates.partition_point(|update| update.batch.timestamp < limit);
-            let updates = advance.updates.split_off(update_count);
-            self.remainder = Some(StreamAdvance { updates, upper: std::mem::replace(&mut advance.upper, limit) });
+            let mut updates = advance.updates.split_off(update_count);
+            let mut upper = std::mem::replace(&mut advance.upper, limit);
+            if let Some(later) = self.remainder.take() {
+                updates.extend(later.updates);
+                upper = later.upper;
+            }
+            self.remainder = Some(StreamAdvance { updates, upper });
         }
-        Ok(advance)
     }
 
     /// Removes the snapshot from `advance`, which must be the first one, and steps through it once it is

@@ -119,9 +119,10 @@ impl<'a> Replay<'a> {
             since = self.wait_for_later_reader() => return Err(Interruption::Preempted(since)),
         };
         let started_at = Instant::now();
+        let next_wakeup = pipeline.predict_next_wakeup(&advance);
         match self.load_snapshot(&mut pipeline, &mut advance).await {
             Err(Interruption::SnapshotFailed(error)) => {
-                return Err(match self.find_next_change(pipeline, advance, stall_timeout).await {
+                return Err(match self.find_next_change(pipeline, advance, next_wakeup, stall_timeout).await {
                     Some(next_change) => Interruption::IntervalFailed { error, next_change },
                     None => Interruption::SnapshotFailed(error),
                 });
@@ -147,23 +148,22 @@ impl<'a> Replay<'a> {
         }
     }
 
-    /// Returns a time after the snapshot, at most the last of the attempt, before which no input changes. `advance` is
-    /// what has followed the snapshot. A temporal view can change at any time, and has none.
+    /// Returns a time after the snapshot, at most the last of the attempt, before which no input changes and no
+    /// temporal filter does. `advance` is what has followed the snapshot. There is none if `next_wakeup` is unknown.
     async fn find_next_change(
         &self,
         pipeline: Pipeline,
         mut advance: StreamAdvance,
+        next_wakeup: Option<Timestamp>,
         stall_timeout: Duration,
     ) -> Option<Timestamp> {
-        if self.view.item.as_materialized_view()?.is_temporal {
-            return None;
-        }
+        let limit = next_wakeup?.min(self.attempt.last);
         let mut stream = pipeline.into_stream()?;
-        while advance.updates.is_empty() && advance.upper < self.attempt.last {
+        while advance.updates.is_empty() && advance.upper < limit {
             let Ok(Ok(next)) = tokio::time::timeout(stall_timeout, stream.recv()).await else { break };
             advance = next;
         }
-        Some(advance.updates.first().map_or(advance.upper, |update| update.batch.timestamp).min(self.attempt.last))
+        Some(advance.updates.first().map_or(advance.upper, |update| update.batch.timestamp).min(limit))
     }
 
     /// Steps through one timestamp at a time, because the output of a whole advance has no bound.

@@ -22,6 +22,7 @@ use tidemark_protocol::replica::PartitionStatus;
 use tidemark_repr::work::{QUOTA, Work};
 use tidemark_repr::{PartitionId, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, WorkingSet};
 use tidemark_runtime::pool::{self, Priority, TaskControl};
+use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tidemark_timeline::{Backoff, HoldKind, WorkerFrontiers, get_cut_upper};
 use tokio::time::Instant;
 
@@ -338,10 +339,13 @@ impl View {
             view.promote_if_current(upper, &mut is_promoted);
         });
         loop {
+            // The inputs keep their changes meanwhile.
+            let is_blocked = self.worker.host.is_history_backlog_full(&partition);
             let advance = tokio::select! {
                 biased;
                 error = memory.wait_for_stop() => return Err(error.into()),
-                advance = run_in_later_poll(pipeline.receive_advance()) => advance?,
+                () = async { tokio::time::sleep(MAINTENANCE_INTERVAL).await }, if is_blocked => continue,
+                advance = run_in_later_poll(pipeline.receive_advance()), if !is_blocked => advance?,
             };
             self.promote_if_current(advance.upper, &mut is_promoted);
             step_working_set.prefetch_memory(|working_set| {
@@ -393,13 +397,12 @@ impl View {
     fn apply_advance(
         &self,
         pipeline: &mut Pipeline,
-        advance: StreamAdvance,
+        mut advance: StreamAdvance,
         partition: &HostedPartition,
         backlog_timer: &mut BacklogTimer,
     ) -> Result<(), PipelineError> {
         let (upper, has_input) = (advance.upper, !advance.updates.is_empty());
         let started_at = Instant::now();
-        pipeline.record_inputs(&advance, &mut self.meter.lock());
         let mut reported_work = self.task_control.get_used_work();
         let mut emit = |batch: UpdateBatch| {
             let timestamp = batch.timestamp;
@@ -429,10 +432,13 @@ impl View {
                     return Err(PipelineError::Backlog);
                 }
             }
-            if remaining.is_empty() {
+            if remaining.is_empty() || self.worker.host.is_history_backlog_full(partition) {
                 break;
             }
         }
+        let upper = remaining.first().map_or(upper, |next| next.batch.timestamp);
+        pipeline.split_advance(&mut advance, upper);
+        pipeline.record_inputs(&advance, &mut self.meter.lock());
         drop(advance);
         self.assert_upper_advances(partition, upper);
         let is_paced = self.worker.control.get_published().timestamp + 1 < upper;

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use tidemark_expr::ScalarExpr;
 pub(crate) use tidemark_expr::clock::uses_mz_now;
 use tidemark_expr::clock::{ClockComparison, replace_mz_now};
-use tidemark_repr::{Datum, Diff, Row, RowRef, SqlError, SqlResult, Timestamp};
+use tidemark_repr::{Datum, Diff, Row, RowRef, SqlError, SqlResult, Timestamp, UpdateBatch, work};
 
 use super::decoder::{DecodedRow, RowDecoder};
 use crate::graph::{Operator, Output};
@@ -75,6 +75,19 @@ fn combine_results(first: SqlResult<bool>, second: SqlResult<bool>) -> SqlResult
     }
 }
 
+/// Returns the first timestamp of each segment of `row`, ascending.
+fn list_breakpoints<'a>(conditions: &'a [ClockComparison], row: &DecodedRow<'a>) -> Breakpoints {
+    let mut breakpoints = Breakpoints::from_slice(&[0]);
+    for condition in conditions {
+        // A bound that fails gives the same result at every timestamp.
+        let bound = row.evaluate(&condition.bound).unwrap_or(Datum::Null);
+        breakpoints.extend(condition.list_breakpoints(bound, row.arena));
+    }
+    breakpoints.sort_unstable();
+    breakpoints.dedup();
+    breakpoints
+}
+
 /// A filter whose predicate compares `mz_now()`.
 pub(crate) struct TemporalFilter {
     /// They read the timestamp from the column after the decoded ones.
@@ -104,14 +117,7 @@ impl TemporalFilter {
 impl Operator for TemporalFilter {
     fn push_row(&mut self, _: usize, row: &RowRef, diff: Diff, output: &mut Output) -> SqlResult<()> {
         let mut decoded = self.decoder.decode_row(row);
-        let mut breakpoints = Breakpoints::from_slice(&[0]);
-        for condition in &self.conditions {
-            // A bound that fails gives the same result at every timestamp.
-            let bound = decoded.evaluate(&condition.bound).unwrap_or(Datum::Null);
-            breakpoints.extend(condition.list_breakpoints(bound, decoded.arena));
-        }
-        breakpoints.sort_unstable();
-        breakpoints.dedup();
+        let breakpoints = list_breakpoints(&self.conditions, &decoded);
         let current_index = breakpoints.partition_point(|start| *start <= output.get_timestamp()) - 1;
         let row_result = evaluate_predicates(&self.row_predicates, &decoded);
         let mut previous = None;
@@ -146,6 +152,14 @@ impl Operator for TemporalFilter {
     fn get_next_wakeup(&self) -> Option<Timestamp> {
         let ((timestamp, _), _) = self.schedule.updates.first_key_value()?;
         Some(*timestamp)
+    }
+
+    fn find_next_breakpoint(&mut self, batch: &UpdateBatch) -> Option<Timestamp> {
+        let breakpoints = batch.rows.iter().flat_map(|(row, _)| {
+            work::charge_rows(1);
+            list_breakpoints(&self.conditions, &self.decoder.decode_row(row))
+        });
+        Some(breakpoints.filter(|start| *start > batch.timestamp).min().unwrap_or(Timestamp::MAX))
     }
 
     fn count_entries(&self) -> usize {

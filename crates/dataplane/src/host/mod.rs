@@ -279,6 +279,14 @@ impl PartitionHost {
         self.state.complete_logs.lock().contains(&log)
     }
 
+    /// Returns whether the view `partition` must compute no further change, because this worker would have to drop one that
+    /// retained history depends on. A view with less than a file of changes continues, which lets its inputs free theirs.
+    pub fn is_history_backlog_full(&self, partition: &HostedPartition) -> bool {
+        self.check_history_space([partition.replica.id.collection].into_iter()).is_err()
+            && !partition.replica.id.is_copy()
+            && partition.get_store().get_stats().changelog_bytes > crate::HISTORY_FILE_BYTES
+    }
+
     /// Fails with 53100 if retained history depends on one of `tables`, and this worker could not keep further changes.
     pub fn check_history_space(&self, mut tables: impl Iterator<Item = CollectionId>) -> SqlResult<()> {
         let is_retained = |table| self.state.cluster.compaction.borrow().find_hold(HoldKind::Archive, table).is_some();

@@ -1,5 +1,6 @@
 //! The retained history in a backup: the files of each archive, up to the backup's timestamp.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -98,6 +99,17 @@ pub(super) fn list_files(manifest: &Manifest, directory: &Path) -> anyhow::Resul
         files.extend(HistoryFile::load_description(directory.join(name))?.map(Arc::new));
     }
     Ok(files)
+}
+
+/// Returns the first time of each archive in `files`.
+pub(super) fn find_first_timestamps(files: &[Arc<HistoryFile>]) -> BTreeMap<PartitionId, Timestamp> {
+    let mut first_timestamps = BTreeMap::new();
+    for file in files {
+        let Some(timestamp) = file.get_snapshot_timestamp() else { continue };
+        let first = first_timestamps.entry(file.partition).or_insert(timestamp);
+        *first = timestamp.min(*first);
+    }
+    first_timestamps
 }
 
 /// Adds `file` to every copy of `archive` whose worker accepts it, and to a majority. The others copy it from those.

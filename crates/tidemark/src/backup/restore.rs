@@ -102,8 +102,11 @@ impl Restorer<'_> {
         let control = self.control;
         let target = control.get_metadata().catalog.clone();
         let (mut operations, mut byte_count) = (Vec::new(), 0);
+        let first_timestamps = history::find_first_timestamps(&history::list_files(self.manifest, self.directory)?);
         for (index, &item) in items.iter().enumerate() {
-            let mut item = item.clone();
+            let archive_starts = item.list_archives().filter_map(|archive| first_timestamps.get(&archive).copied());
+            let mut item =
+                Item { retention_start: archive_starts.fold(item.retention_start, Ord::max), ..item.clone() };
             if let ItemKind::MaterializedView(view) = &mut item.kind {
                 let cluster =
                     self.source.get_cluster(view.cluster).and_then(|cluster| target.find_cluster(&cluster.name));

@@ -116,3 +116,53 @@ async fn a_backup_needs_no_answer_from_a_replica_that_catches_up() {
     drop(cluster);
     assert_restored(directory.path(), &reads).await;
 }
+
+/// Pauses all ingest workers but the last of three, and writes a backup.
+async fn back_up_from_last_worker(cluster: TestCluster, client: &Client) -> tempfile::TempDir {
+    for name in ["ingest-0", "ingest-1"] {
+        cluster.get_node(name).send_signal(libc::SIGSTOP);
+        wait_for_status(client, name, "down").await;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let output = cluster.run_tool(&["backup", directory.path().to_str().unwrap()]);
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+    directory
+}
+
+#[tokio::test]
+async fn the_last_worker_suffices_for_a_history_that_an_alter_or_a_restore_has_started() {
+    let (cluster, client) = start_cluster(3, &[]).await;
+    query_rows(&client, "CREATE TABLE notes (id int PRIMARY KEY)").await;
+    wait_until_compacted(&client, "notes", query_integer(&client, "SELECT mz_now()").await).await;
+    query_rows(&client, "ALTER TABLE notes SET (RETAIN HISTORY FOR '2h')").await;
+    let mut reads = RecordedReads::new(&["SELECT count(*) FROM notes"]);
+    for id in 0..3 {
+        reads.record_results(&client).await;
+        query_rows(&client, &format!("INSERT INTO notes VALUES ({id})")).await;
+    }
+    wait_until_archived(&client, "notes", 0, 3).await;
+    wait_until_applied(&cluster, &client).await;
+    let first_backup = back_up_from_last_worker(cluster, &client).await;
+
+    let (cluster, client) = start_cluster(3, &[]).await;
+    let output = cluster.run_tool(&["restore", first_backup.path().to_str().unwrap()]);
+    assert!(output.status.success(), "{output:?}");
+    reads.record_results(&client).await;
+    let created_at = query_integer(&client, "SELECT created_at FROM tidemark.objects WHERE name = 'notes'").await;
+    wait_until_archived(&client, "notes", created_at, 3).await;
+    wait_until_applied(&cluster, &client).await;
+    assert_restored(back_up_from_last_worker(cluster, &client).await.path(), &reads).await;
+}
+
+/// Waits until `ingest-2` has applied all earlier writes, which it could not fetch without the others.
+async fn wait_until_applied(cluster: &TestCluster, client: &Client) {
+    let timestamp = query_integer(client, "SELECT mz_now()").await;
+    wait_until(async || {
+        let elapsed_ms = query_integer(client, "SELECT mz_now()").await - timestamp;
+        let listing = String::from_utf8(cluster.run_tool(&["logs"]).stdout).unwrap();
+        let line = listing.lines().find(|line| line.contains("ingest-2"));
+        let lag_ms = line.and_then(|line| line.split_whitespace().nth(2)?.parse::<i64>().ok());
+        lag_ms.is_some_and(|lag_ms| lag_ms < elapsed_ms).then_some(()).ok_or(listing)
+    })
+    .await;
+}

@@ -11,6 +11,7 @@ mod restores;
 mod resumes;
 mod slow_views;
 mod unreadable_files;
+mod view_limits;
 
 use std::path::PathBuf;
 
