@@ -16,3 +16,7 @@ I considered a check of the quota in the command instead. It cannot know the siz
 One more catalog change per restore. A target with a smaller quota than its source's archives still truncates them, with the usual alert.
 
 **Test.** `restored_history_fits_the_quota_of_its_source`.
+
+**A tester of the fix** found that a restore that fails before its history counted its load, and reported a truncation. The load is now exempt from the start
+(`the_files_of_a_load_are_exempt_until_the_restored_history_is_gone`). The tester also showed that a source whose table is too large to archive still gets a snapshot
+of it into a backup. Its restore under the same quota fails, names the flag, and can be resumed. That is the stated limit of one file, and stays.

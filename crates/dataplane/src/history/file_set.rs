@@ -47,7 +47,7 @@ impl FileSet {
     }
 
     /// Returns the size of the files with which the archive has started again in the `load_intervals` of restores, while
-    /// it has files of their backups. They are the next snapshot, and whatever the load has added to it.
+    /// it has or expects files of their backups. They are the next snapshot, and whatever the load has added to it.
     pub(super) fn count_restore_bytes(&self, load_intervals: &[Range<Timestamp>]) -> u64 {
         let first_files = self.snapshots.first().into_iter().chain(self.changes.first());
         let first_upper = first_files.map(|file| file.extent.upper).min();
@@ -58,7 +58,7 @@ impl FileSet {
             }
             false => load.contains(&extent.lower),
         };
-        let loads = load_intervals.iter().filter(|load| first_upper <= Some(load.start));
+        let loads = load_intervals.iter().filter(|load| first_upper <= Some(load.start) || load.end == Timestamp::MAX);
         let files = self.snapshots.iter().chain(&self.changes);
         files.filter(|file| loads.clone().any(|load| is_added_by(file.extent, load))).map(|file| file.byte_count).sum()
     }
@@ -306,6 +306,20 @@ mod tests {
             assert_eq!(files.list_intervals().as_slice(), std::slice::from_ref(&(base..END - 2)), "seed {seed}");
             assert_eq!(files.changes[0].extent.lower, base + 1, "seed {seed}: expired changes remain");
         }
+    }
+
+    #[test]
+    fn the_files_of_a_load_are_exempt_until_the_restored_history_is_gone() {
+        let (mut files, incomplete, finished) = (FileSet::default(), 10..Timestamp::MAX, 10..20);
+        add_file(&mut files, Extent::new_snapshot(14), 100);
+        add_file(&mut files, Extent { lower: 15, upper: 20 }, 10);
+        assert_eq!(files.count_restore_bytes(&[incomplete]), 110);
+        add_file(&mut files, Extent::new_snapshot(5), 1000);
+        add_file(&mut files, Extent { lower: 20, upper: 30 }, 1);
+        add_file(&mut files, Extent::new_snapshot(29), 2);
+        assert_eq!(files.count_restore_bytes(std::slice::from_ref(&finished)), 110);
+        files.expire_files(14, true);
+        assert_eq!(files.count_restore_bytes(&[finished]), 0);
     }
 
     #[test]
