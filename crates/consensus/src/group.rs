@@ -327,7 +327,7 @@ impl Group {
     /// Stops waiting for [`GroupStatus::awaited_peers`]. This is an operator override: if the local
     /// disk is not current, committed entries can be lost.
     pub fn force_rejoin(&self) {
-        self.replica.is_rejoin_forced.set(()).ok();
+        self.replica.is_rejoin_forced.store(true, Ordering::Relaxed);
     }
 
     /// Stops the replica and releases its directory.

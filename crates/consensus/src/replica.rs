@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::disk_space::DiskSpace;
 use crate::liveness::Liveness;
 use crate::offered_reports::OfferedReports;
-use crate::raft::{Raft, RaftMetrics, SnapshotData, Types, to_position, to_snapshot, to_term};
+use crate::raft::{Raft, RaftMetrics, SnapshotData, Types, build_relayed_append, to_position, to_snapshot, to_term};
 use crate::rejoin::{Members, Report};
 use crate::snapshot::{SnapshotDescriptor, SnapshotStore, StagedSnapshot};
 use crate::succession::Advice;
@@ -56,8 +56,8 @@ pub struct Replica {
     /// The advice that followers have given since this replica last considered handing over.
     pub advice: Mutex<BTreeMap<NodeId, Advice>>,
     pub offered_reports: Mutex<OfferedReports>,
-    /// Set by the operator's override.
-    pub is_rejoin_forced: SetOnce<()>,
+    /// Set by the operator's override, which applies to one wait.
+    pub is_rejoin_forced: AtomicBool,
     /// Set once the replica has adopted the reports of its peers.
     pub has_rejoined: SetOnce<()>,
     /// Set when the replica is told to close.
@@ -129,7 +129,7 @@ impl Replica {
             leadership_request: Mutex::default(),
             advice: Mutex::default(),
             offered_reports: Mutex::new(OfferedReports::new()),
-            is_rejoin_forced: SetOnce::new(),
+            is_rejoin_forced: AtomicBool::new(false),
             has_rejoined: SetOnce::new(),
             is_closing: SetOnce::new(),
             is_closed: SetOnce::new(),
@@ -231,7 +231,7 @@ impl Replica {
         }
     }
 
-    fn check_append(&self, request: &AppendEntriesRequest<Types>) -> Result<()> {
+    pub fn check_append(&self, request: &AppendEntriesRequest<Types>) -> Result<()> {
         let log_ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
         self.check_committed_prefix(&request.vote, log_ids.map(to_position))
     }
@@ -321,6 +321,9 @@ impl Replica {
                 Response::Report(self.build_report())
             }
             Request::Ping => Response::Pong,
+            Request::RelayAppend { first_index } => {
+                Response::RelayedAppend(build_relayed_append(&self, first_index).await?)
+            }
             Request::ConfirmCommitted => Response::Committed(self.confirm_as_leader().await?),
         })
     }

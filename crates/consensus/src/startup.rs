@@ -13,6 +13,7 @@ use tidemark_repr::{LogPosition, NodeId, planted};
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, RETRY_INTERVAL, WARNING_INTERVAL};
 use tokio::time::{Instant, sleep};
 
+use crate::raft::copy_unwritable_log;
 use crate::rejoin::{
     Decision, Members, Report, Reports, decide_rejoin, find_unreported_nodes, get_floor, get_highest_term,
     is_covered_by_exclusion,
@@ -52,7 +53,7 @@ pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
         let creator = members.target.iter().copied().find(|member| Some(*member) != excluded);
         let may_create = replica.may_initialize.load(Ordering::Relaxed) && creator == Some(replica.node_id);
         let is_creator = decision == Decision::Uninitialized && may_create;
-        let is_forced = replica.is_rejoin_forced.initialized();
+        let is_forced = replica.is_rejoin_forced.load(Ordering::Relaxed);
         let awaited_peers = if let Decision::Wait(peers) = &decision { peers.clone() } else { Vec::new() };
         let loss = describe_lost_entries(replica, &reports).filter(|_| awaited_peers.is_empty() || is_forced);
         if loss.is_none() && (is_creator || decision == Decision::Rejoin || is_forced) {
@@ -180,19 +181,53 @@ pub fn has_reached_floor(replica: &Replica) -> bool {
     last.is_some() && last >= *replica.floor.lock()
 }
 
-/// Repeats the rejoin query while the log is below the floor. The floor can name an entry that was
-/// never fsynced or committed and that its holder has since lost, which would block all elections.
+/// Repeats the rejoin query while the log is below the floor, which can name an uncommitted entry of one peer and then
+/// blocks all other candidates.
+///
+/// If that peer has lost the entry, the floor falls. If it cannot write, its entries are copied. If it does not answer, it
+/// is awaited as in a rejoin, until an exclusion or an override.
 pub async fn refresh_floor(replica: &Replica) -> anyhow::Result<()> {
+    let lacks_leader = || replica.liveness.lock().may_campaign(Instant::now()) && !has_reached_floor(replica);
+    let (mut awaited_peers, mut forced_peers) = (Vec::new(), Vec::new());
     loop {
         sleep(BACKGROUND_INTERVAL).await;
-        let members = replica.members.lock().clone();
-        if !has_reached_floor(replica)
-            && let (Decision::Rejoin, reports) = collect_reports(replica, &members, || Request::GetReport).await
-        {
-            let mut floor = replica.floor.lock();
-            *floor = get_floor(&reports).min(*floor).max(replica.get_known_committed());
+        let previous_peers = std::mem::take(&mut awaited_peers);
+        // An override applies to the peers that were awaited when it was given, and ends with that wait.
+        if replica.is_rejoin_forced.swap(false, Ordering::Relaxed) || previous_peers.is_empty() {
+            forced_peers.clone_from(&previous_peers);
         }
+        if !has_reached_floor(replica) {
+            let members = replica.members.lock().clone();
+            let (decision, reports) = collect_reports(replica, &members, || Request::GetReport).await;
+            match decision {
+                Decision::Rejoin => lower_floor(replica, &reports),
+                Decision::Wait(peers) if peers.iter().all(|peer| forced_peers.contains(peer)) => {
+                    tracing::warn!(group = %replica.id, ?peers, "forced rejoin without these peers");
+                    lower_floor(replica, &reports);
+                }
+                Decision::Wait(peers) if lacks_leader() => awaited_peers = peers,
+                Decision::Wait(_) | Decision::Uninitialized => {}
+            }
+            let floor = *replica.floor.lock();
+            let holders = reports.iter().filter(|(node, report)| **node != replica.node_id && report.last >= floor);
+            for (&holder, _) in holders {
+                if lacks_leader()
+                    && let Err(error) = copy_unwritable_log(replica, holder).await
+                {
+                    tracing::warn!(group = %replica.id, %holder, "cannot copy the entries of a peer: {error:#}");
+                }
+            }
+        }
+        if !awaited_peers.is_empty() && awaited_peers != previous_peers {
+            tracing::warn!(group = %replica.id, ?awaited_peers, "the replica lacks reported entries, and has no leader");
+        }
+        replica.update_status(|status| status.awaited_peers.clone_from(&awaited_peers));
     }
+}
+
+fn lower_floor(replica: &Replica, reports: &Reports) {
+    let mut floor = replica.floor.lock();
+    *floor = get_floor(reports).min(*floor).max(replica.get_known_committed());
 }
 
 /// Announces this process to the voters that its rejoin did not wait for, as a new member or by an override.

@@ -35,7 +35,7 @@ pub struct GroupStatus {
     pub leading_term: Option<Term>,
     /// The voters of the latest membership in the local log, sorted.
     pub voters: Vec<NodeId>,
-    /// The peers whose answer the replica still needs before it runs Raft.
+    /// The peers whose answer the replica still needs before it runs Raft, or before it can support a leader again.
     pub awaited_peers: Vec<NodeId>,
     /// Whether the local log has reached everything that the peers held when this replica started.
     pub is_caught_up: bool,

@@ -57,6 +57,10 @@ pub enum Request {
     },
     /// Measures the round trip.
     Ping,
+    /// Asks for the entries of a replica that cannot write its log.
+    RelayAppend {
+        first_index: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +79,7 @@ pub enum Response {
     },
     ReportReceived,
     Pong,
+    RelayedAppend(Option<AppendEntriesRequest<Types>>),
 }
 
 impl Response {
@@ -191,7 +196,7 @@ impl Transport {
         let (pool, timeout) = match &request {
             Request::Append(request) if !request.entries.is_empty() => (&self.entries, LONG_CALL_TIMEOUT),
             Request::AppendNext(_) => (&self.entries, LONG_CALL_TIMEOUT),
-            Request::ReadChunk { .. } => (&self.snapshots, LONG_CALL_TIMEOUT),
+            Request::ReadChunk { .. } | Request::RelayAppend { .. } => (&self.snapshots, LONG_CALL_TIMEOUT),
             // Bounded by the timeouts of the follower's chunk requests and by connection heartbeats.
             Request::InstallSnapshot { .. } => (&self.snapshots, Duration::MAX),
             // On a slow link, only this request leaves enough time to open the connection.

@@ -4,6 +4,7 @@
 mod commit_merging;
 mod log_store;
 mod network;
+mod relay;
 mod runtime;
 mod state_machine;
 
@@ -18,6 +19,7 @@ use tidemark_repr::{LogPosition, NodeId};
 
 use self::log_store::LogStore;
 use self::network::NetworkFactory;
+pub use self::relay::{build_relayed_append, copy_unwritable_log};
 use self::state_machine::CommitTracker;
 pub use self::state_machine::{SnapshotData, to_snapshot};
 use crate::replica::Replica;

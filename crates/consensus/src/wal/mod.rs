@@ -54,6 +54,16 @@ pub struct WalConfig {
     pub has_peers: bool,
 }
 
+/// The result of [`Wal::read_suffix`].
+pub struct LogSuffix {
+    /// The position before `entries`.
+    pub previous: Option<LogPosition>,
+    /// At most about [`READ_BATCH_BYTES`], so they may end before `last`.
+    pub entries: Vec<LogEntry>,
+    /// The end of the log.
+    pub last: Option<LogPosition>,
+}
+
 type Callback = Box<dyn FnOnce() + Send>;
 
 #[derive(Default)]
@@ -235,6 +245,19 @@ impl Wal {
     pub async fn read_entries(&self, range: Range<u64>, limit_bytes: u64) -> io::Result<Vec<LogEntry>> {
         let sources = self.lock_index().get_sources(range, limit_bytes);
         Self::read_sources(sources).await
+    }
+
+    /// Reads one state of the log from `first_index`, or from the nearest index that follows a known position.
+    pub async fn read_suffix(&self, first_index: u64) -> io::Result<LogSuffix> {
+        let get_next_index = |position: Option<LogPosition>| position.map_or(0, |position| position.index + 1);
+        let (previous, sources, last) = {
+            let index = self.lock_index();
+            let last = index.get_last();
+            let first_index = first_index.min(get_next_index(last)).max(get_next_index(index.purged));
+            let previous = first_index.checked_sub(1).and_then(|previous| index.get_position(previous));
+            (previous.or(index.purged), index.get_sources(first_index..u64::MAX, READ_BATCH_BYTES), last)
+        };
+        Ok(LogSuffix { previous, entries: Self::read_sources(sources).await?, last })
     }
 
     /// Returns entries from `first_index` toward `through` that a truncation has removed, if the segments still have

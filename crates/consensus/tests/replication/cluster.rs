@@ -174,6 +174,15 @@ impl Cluster {
         paths.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    /// Makes the creation of a segment fail until the returned path is removed. Reads still succeed, as on a full disk.
+    pub fn fail_next_segment(&self, node: u32) -> PathBuf {
+        let directory = self.get_directory(node);
+        let (link_path, mark_path) = (directory.with_extension("link"), directory.join("wal.synced"));
+        std::os::unix::fs::symlink(&directory, &link_path).unwrap();
+        fs::rename(link_path, &mark_path).unwrap();
+        mark_path
+    }
+
     /// Copies the directory of a stopped node.
     pub fn back_up_disk(&self, node: u32) {
         let directory = self.get_directory(node);

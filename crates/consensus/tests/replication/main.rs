@@ -3,6 +3,7 @@
 mod cluster;
 mod disks;
 mod duplicates;
+mod floors;
 mod leadership;
 mod machine;
 mod membership;
