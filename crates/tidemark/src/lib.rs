@@ -13,6 +13,8 @@ mod bench;
 mod certificates;
 mod deployment;
 mod drain;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the simulator does not run it")]
+mod executable;
 mod files;
 mod lag;
 mod logs;
@@ -25,6 +27,7 @@ mod terminal;
 mod up;
 
 use clap::Parser;
+pub use executable::build_own_command;
 pub use node::{RestartRequired, fetch_identity};
 pub use runtime::run_with_large_stack;
 pub use terminal::print_message;

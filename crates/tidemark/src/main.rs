@@ -1,11 +1,11 @@
 //! The `tidemark` command.
 
 use std::os::unix::process::CommandExt;
-use std::process::{Command, ExitCode};
+use std::process::ExitCode;
 
 /// Replaces this process with the same command line, which keeps its identifier. It returns only an error.
 fn restart_program() -> std::io::Result<std::convert::Infallible> {
-    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec())
+    Err(tidemark::build_own_command()?.args(std::env::args_os().skip(1)).exec())
 }
 
 fn main() -> ExitCode {

@@ -102,7 +102,7 @@ impl Shared {
         }
         let log = File::options().create(true).append(true).mode(0o600).open(log_path)?;
         let initialize = node.role == Role::Coordinator && self.may_initialize && !*self.is_serving.borrow();
-        let mut command = Command::new(std::env::current_exe()?);
+        let mut command = Command::from(crate::build_own_command()?);
         command.arg("node").args(&node.arguments).args(initialize.then_some("--initialize"));
         // In a group of its own, a node gets no SIGINT from the terminal and so is not restarted by it.
         Ok(command

@@ -83,11 +83,16 @@ impl NodeCounts {
             counts.replication_factor,
             counts.workers_per_cluster
         );
-        if let Some(Self { coordinators, ingest_workers, .. }) = stored {
+        if let Some(Self { coordinators, ingest_workers, clusters, .. }) = stored {
             ensure!(counts.coordinators == coordinators, "this data directory has {coordinators} coordinators");
             ensure!(
                 counts.ingest_workers >= ingest_workers,
                 "this data directory has data on {ingest_workers} ingest workers"
+            );
+            ensure!(
+                counts.clusters >= clusters,
+                "--clusters {} would leave views without workers: this data directory has {clusters} clusters",
+                counts.clusters
             );
         }
         Ok(counts)

@@ -8,6 +8,7 @@ mod common;
 mod deployment;
 mod drains;
 mod held_times;
+mod local_restarts;
 mod log_membership;
 mod membership;
 mod monitoring;

@@ -1,0 +1,56 @@
+//! Restarts of a local cluster and of its nodes after its executable or its flags have changed.
+
+use std::path::Path;
+use std::process::Stdio;
+
+use tokio::process::{Child, Command};
+
+use crate::common::{Node, TIMEOUT, get_binary_path};
+use crate::{expect_failure, wait_until};
+
+fn build_up_command(executable: &Path, directory: &Path, cluster_count: usize) -> Command {
+    let mut command = Command::new(executable);
+    command.args(["up", "--port=0", "--coordinators=1", "--frontends=1", "--ingest-workers=1"]);
+    command.args(["--workers-per-cluster=1", &format!("--clusters={cluster_count}"), "--data-dir"]).arg(directory);
+    command.stdout(Stdio::null()).kill_on_drop(true);
+    command
+}
+
+/// Waits until `cluster.json` lists a process of `compute-0` other than `previous`.
+async fn wait_for_compute_worker(supervisor: &mut Child, directory: &Path, previous: Option<&Node>) -> Node {
+    wait_until(async || {
+        assert_eq!(supervisor.try_wait().unwrap(), None, "tidemark up exited");
+        let manifest = std::fs::read(directory.join("cluster.json")).map_err(|error| error.to_string())?;
+        let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+        let nodes: Vec<Node> = serde_json::from_value(manifest["nodes"].clone()).unwrap();
+        let is_new = |node: &Node| node.name == "compute-0" && previous.is_none_or(|previous| previous.pid != node.pid);
+        nodes.into_iter().find(is_new).ok_or("compute-0 has not restarted".into())
+    })
+    .await
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_node_restarts_after_the_executable_is_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let [executable, data_directory] = ["tidemark", "data"].map(|name| directory.path().join(name));
+    // A descriptor for writing in this process could be inherited by another test's child, and give ETXTBSY.
+    assert!(Command::new("cp").arg(get_binary_path()).arg(&executable).status().await.unwrap().success());
+    let mut supervisor = build_up_command(&executable, &data_directory, 1).spawn().unwrap();
+    let worker = wait_for_compute_worker(&mut supervisor, &data_directory, None).await;
+    std::fs::remove_file(executable).unwrap();
+    worker.send_signal(libc::SIGKILL);
+    wait_for_compute_worker(&mut supervisor, &data_directory, Some(&worker)).await;
+}
+
+#[tokio::test]
+async fn a_restart_with_fewer_clusters_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut supervisor = build_up_command(&get_binary_path(), directory.path(), 3).spawn().unwrap();
+    wait_for_compute_worker(&mut supervisor, directory.path(), None).await;
+    // SAFETY: `kill` has no memory preconditions.
+    unsafe { libc::kill(supervisor.id().unwrap() as i32, libc::SIGTERM) };
+    supervisor.wait().await.unwrap();
+    let output = tokio::time::timeout(TIMEOUT, build_up_command(&get_binary_path(), directory.path(), 2).output());
+    expect_failure(output.await.unwrap().unwrap(), "--clusters 2 would leave views without workers");
+}

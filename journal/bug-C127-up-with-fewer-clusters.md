@@ -1,0 +1,11 @@
+# C127: `tidemark up` with fewer clusters serves, and the omitted cluster's views wait indefinitely
+
+**Found by** the `operator3` tests.
+
+**Cause.** The omitted workers are not drained, so they stay down and keep their cluster's views.
+
+**Fix.** `tidemark up` refuses fewer clusters than its directory has, as it does fewer ingest workers.
+
+**Cost.** A local cluster gets fewer compute clusters only through a backup and a restore.
+
+**Test.** `a_restart_with_fewer_clusters_is_refused`.
