@@ -31,6 +31,7 @@ use crate::node_monitor::NodeMonitor;
 use crate::placement::{self, CATCH_UP_MARGIN_MS, WorkerHealth};
 use crate::stage_planning::{PlanRequest, PlanResult};
 use crate::state::{Command, RequestStatus, State};
+use crate::timeline_estimate::find_clock_lead_change;
 use crate::view_placement::place_views;
 
 /// The interval of compaction commands and of failure detection.
@@ -79,10 +80,11 @@ impl Leader {
         self.last_cut
     }
 
-    pub(crate) fn new(config: &Config, state: &State, now_ms: u64) -> Self {
+    /// Creates a leader whose timeline is at `timestamp` at `now_ms`.
+    pub(crate) fn new(config: &Config, state: &State, timestamp: Timestamp, now_ms: u64) -> Self {
         let mut leader = Self {
             config: config.clone(),
-            clock: CutClock::new(state.last_cut, now_ms),
+            clock: CutClock::new(timestamp, now_ms),
             schedule: CutSchedule::new(to_millis(config.tick), to_millis(config.idle_tick)),
             pacer: Pacer::new(config.pace_limit.map(to_millis)),
             frontiers: FrontierMerger::default(),
@@ -225,7 +227,8 @@ impl Leader {
         self.last_cut = self.cut_builder.align_timestamp(min_timestamp, proposed);
         let time = CutTime::new(state.last_cut, self.last_cut, interval_ms, is_serving(&state.metadata));
         self.schedule.record_cut(time.timestamp, now_ms);
-        let mut command = Command { skipped_ms: time.skipped_ms, ..Command::default() };
+        let clock_lead_ms = find_clock_lead_change(state, proposed, wall_clock_ms);
+        let mut command = Command { skipped_ms: time.skipped_ms, clock_lead_ms, ..Command::default() };
         let mut draft = MetadataDraft::new(&state.metadata, state.last_node_id, time.timestamp);
         let min_catalog_version = state.metadata.catalog.get_last_invalidation_version();
         self.admission.start_command();
@@ -278,7 +281,7 @@ impl Leader {
         }
         if draft.has_changes() || now_ms >= self.next_placement_ms {
             self.next_placement_ms = now_ms + PLACEMENT_INTERVAL_MS;
-            self.review_placement(&mut draft);
+            self.review_placement(state, &mut draft);
         }
         command.update = draft.into_update().map(Arc::new);
         let metadata_version = command.update.as_ref().map_or(state.metadata.version, |update| update.version);
@@ -294,12 +297,13 @@ impl Leader {
         }
     }
 
-    fn review_placement(&mut self, draft: &mut MetadataDraft) {
+    fn review_placement(&mut self, state: &State, draft: &mut MetadataDraft) {
         draft.push_changes(assign_lanes(draft.get_metadata()));
         draft.push_changes(self.copies.review_ranges(draft.get_metadata(), &self.frontiers));
         draft.push_changes(self.copies.review_copies(draft.get_metadata(), self.active_ms));
         let (metadata, published) = (&draft.get_metadata().clone(), self.published.get_timestamp());
         let health = ReportedHealth {
+            state,
             metadata,
             config: &self.config,
             frontiers: &self.frontiers,
@@ -440,6 +444,7 @@ fn mark_logs_initialized(metadata: &Metadata, advances: &[LogAdvance]) -> Vec<Me
 }
 
 struct ReportedHealth<'a> {
+    state: &'a State,
     metadata: &'a Metadata,
     config: &'a Config,
     frontiers: &'a FrontierMerger,
@@ -502,6 +507,10 @@ impl WorkerHealth for ReportedHealth<'_> {
 
     fn are_archives_complete(&self, log: LogId) -> bool {
         self.monitor.is_history_complete(self.metadata, log)
+    }
+
+    fn are_replicas_recoverable(&self, id: LogId, log: &LogDescriptor) -> bool {
+        self.monitor.are_replicas_recoverable(self.state, id, log)
     }
 
     fn has_voters(&self, id: LogId, log: &LogDescriptor) -> bool {

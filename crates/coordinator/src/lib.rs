@@ -31,6 +31,7 @@ mod stored;
 mod term;
 #[cfg(test)]
 mod tests;
+mod timeline_estimate;
 mod view_placement;
 mod witnesses;
 mod worker_memory;
@@ -39,7 +40,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidemark_catalog::{Catalog, CatalogOp};
 use tidemark_client::{FeedHub, OracleClient};
 use tidemark_consensus::{
@@ -56,6 +57,7 @@ pub use stage_planning::PlanStages;
 use stage_planning::StagePlanner;
 use state::State;
 use term::LeaderTerm;
+use timeline_estimate::TimelineEstimate;
 
 /// The number of commands between two snapshots of the replicated state.
 const SNAPSHOT_INTERVAL: u64 = 6000;
@@ -83,6 +85,7 @@ struct Coordinator {
     config: Config,
     machine: ReplicatedMachine<bool>,
     state: Arc<RwLock<State>>,
+    timeline: Arc<Mutex<TimelineEstimate>>,
     network: Network,
     hub: FeedHub,
     oracle: OracleClient,
@@ -98,6 +101,13 @@ impl Coordinator {
         config::to_millis(self.started_at.elapsed())
     }
 
+    fn read_wall_clock_ms(&self) -> u64 {
+        let offset_file = self.config.clock_offset_file.as_ref();
+        let offset_ms =
+            offset_file.and_then(|path| tidemark_runtime::fs::read_to_string(path).ok()?.trim().parse().ok());
+        config::to_millis(tidemark_runtime::process::read_wall_clock()).saturating_add_signed(offset_ms.unwrap_or(0))
+    }
+
     async fn sleep_until(&self, deadline_ms: u64) {
         tokio::time::sleep_until(self.started_at + Duration::from_millis(deadline_ms)).await;
     }
@@ -107,13 +117,14 @@ type CurrentTerm = Arc<RwLock<Option<Arc<LeaderTerm>>>>;
 
 /// Runs a coordinator until its Raft group fails or another process supersedes it.
 pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<()> {
-    let state = Arc::new(RwLock::new(State::default()));
-    let (host, machine) = start_machine(&context, &config, state.clone()).await?;
+    let shared = machine::SharedState::default();
+    let (host, machine) = start_machine(&context, &config, shared.clone()).await?;
     let network = &context.network;
     let coordinator = Arc::new(Coordinator {
         config,
         machine,
-        state,
+        state: shared.state,
+        timeline: shared.timeline,
         network: network.clone(),
         hub: FeedHub::default(),
         oracle: OracleClient::start(network, &context.coordinator_addresses),
@@ -161,7 +172,7 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
 async fn start_machine(
     context: &CoordinatorContext,
     config: &Config,
-    state: Arc<RwLock<State>>,
+    shared: machine::SharedState,
 ) -> anyhow::Result<(RaftHost, ReplicatedMachine<bool>)> {
     let addresses = context.coordinator_addresses.clone();
     let members = (0..addresses.len() as u32).map(NodeId).collect();
@@ -192,7 +203,7 @@ async fn start_machine(
     if config.force_coordinator_rejoin {
         group.force_rejoin();
     }
-    Ok((host, ReplicatedMachine::start(group, machine::SharedState(state), SNAPSHOT_INTERVAL).await?))
+    Ok((host, ReplicatedMachine::start(group, shared, SNAPSHOT_INTERVAL).await?))
 }
 
 async fn follow_leadership(coordinator: Arc<Coordinator>, current: CurrentTerm) -> anyhow::Result<()> {

@@ -2,14 +2,19 @@
 
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidemark_consensus::StateMachine;
 use tidemark_repr::LogPosition;
 
 use crate::state::{Command, State, decode_named};
+use crate::timeline_estimate::TimelineEstimate;
 
 /// Applies commands to a state that the rest of the coordinator reads.
-pub(crate) struct SharedState(pub(crate) Arc<RwLock<State>>);
+#[derive(Clone, Default)]
+pub(crate) struct SharedState {
+    pub(crate) state: Arc<RwLock<State>>,
+    pub(crate) timeline: Arc<Mutex<TimelineEstimate>>,
+}
 
 /// A replica that cannot apply a committed command must not continue with a different state.
 fn exit_on_divergence<T>(result: anyhow::Result<T>, action: std::fmt::Arguments) -> T {
@@ -23,16 +28,19 @@ impl StateMachine for SharedState {
     type Output = bool;
 
     fn apply_command(&mut self, position: LogPosition, command: &[u8]) -> bool {
-        let result = decode_named::<Command>(command).and_then(|command| self.0.write().apply_command(&command));
+        let result = decode_named::<Command>(command).and_then(|command| {
+            self.timeline.lock().record_cut(command.cut.timestamp, tokio::time::Instant::now());
+            self.state.write().apply_command(&command)
+        });
         exit_on_divergence(result, format_args!("apply the command at index {}", position.index))
     }
 
     fn save_snapshot(&mut self) -> Vec<u8> {
-        exit_on_divergence(self.0.read().encode(), format_args!("encode a snapshot"))
+        exit_on_divergence(self.state.read().encode(), format_args!("encode a snapshot"))
     }
 
     fn restore_snapshot(&mut self, snapshot: &[u8]) -> anyhow::Result<()> {
-        *self.0.write() = State::decode(snapshot)?;
+        *self.state.write() = State::decode(snapshot)?;
         Ok(())
     }
 }

@@ -116,6 +116,21 @@ impl NodeMonitor {
             && has_majority(&log.replicas, |node| is_complete(node) && is_up(metadata, node))
     }
 
+    /// Returns whether a majority of `log.replicas`, and each one that runs, has stored the cuts that `state` has discarded.
+    pub(crate) fn are_replicas_recoverable(&self, state: &State, id: LogId, log: &LogDescriptor) -> bool {
+        let discarded = state.logs.get(&id).map_or(0, |cuts| cuts.compacted_through);
+        let is_recoverable = |node| self.get_recoverable_timestamp(node, id) >= discarded;
+        let is_running = |node| {
+            is_up(&state.metadata, node) && self.get_log_status(node, id).is_none_or(|status| !status.has_failed)
+        };
+        log.replicas.iter().all(|node| is_recoverable(*node) || !is_running(*node))
+            && has_majority(&log.replicas, |node| is_recoverable(node) && is_running(node))
+    }
+
+    fn get_recoverable_timestamp(&self, node: NodeId, log: LogId) -> Timestamp {
+        self.get_log_status(node, log).map_or(0, |status| status.recoverable_timestamp)
+    }
+
     /// Returns whether most nodes that reported to this leader have fallen silent, which suggests that
     /// the leader, not they, lost its links.
     pub(crate) fn is_isolated(&self, metadata: &Metadata, timeout_ms: u64, now_ms: u64) -> bool {
@@ -163,8 +178,7 @@ impl NodeMonitor {
         let truncations = state.logs.iter().filter_map(|(&id, cuts)| {
             let log = state.metadata.logs.get(&id)?;
             let is_up = |node: &&NodeId| is_up(&state.metadata, **node);
-            let get_timestamp =
-                |node: &NodeId| self.get_log_status(*node, id).map_or(0, |status| status.recoverable_timestamp);
+            let get_timestamp = |node: &NodeId| self.get_recoverable_timestamp(*node, id);
             let find_stored_timestamp = |voters: &[NodeId]| {
                 let mut timestamps: Vec<Timestamp> = voters.iter().filter(is_up).map(get_timestamp).collect();
                 timestamps.sort_unstable_by(|left, right| right.cmp(left));

@@ -33,6 +33,8 @@ pub(crate) trait WorkerHealth {
     fn is_lost(&self, node: NodeId, log: LogId) -> bool;
     /// Returns whether the replicas of `log` have copied its archives and held changes from the former ones.
     fn are_archives_complete(&self, log: LogId) -> bool;
+    /// Returns whether `log.replicas` can recover the log `id` without the checkpoint of a former member.
+    fn are_replicas_recoverable(&self, id: LogId, log: &LogDescriptor) -> bool;
     /// Returns whether a leader of the log `id` has confirmed that the present `log.replicas` are its committed voters.
     fn has_voters(&self, id: LogId, log: &LogDescriptor) -> bool;
 }
@@ -118,7 +120,11 @@ pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &imp
     }
     for (&id, log) in metadata.logs.iter() {
         let is_committed = log.retiring.is_empty() || health.has_voters(id, log);
-        if !log.retiring.is_empty() && is_committed && health.are_archives_complete(id) {
+        if !log.retiring.is_empty()
+            && is_committed
+            && health.are_replicas_recoverable(id, log)
+            && health.are_archives_complete(id)
+        {
             changes.push(MetadataChange::SetLog(id, LogDescriptor { retiring: Vec::new(), ..log.clone() }));
         } else if let Some(log) = replace_log_replica(id, log, is_committed, &workers, &mut loads, health) {
             changes.push(MetadataChange::SetLog(id, log));

@@ -49,6 +49,9 @@ pub(crate) struct Command {
     /// Replaces [`State::outage_sinces`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) outage_sinces: Option<BTreeMap<CollectionId, Timestamp>>,
+    /// Replaces [`State::clock_lead_ms`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) clock_lead_ms: Option<u64>,
 }
 
 /// The cuts of one log that some replica may still need.
@@ -77,6 +80,9 @@ pub(crate) enum RequestStatus<'a> {
 pub(crate) struct State {
     pub(crate) metadata: Arc<Metadata>,
     pub(crate) last_cut: Timestamp,
+    /// How far `last_cut` was ahead of its leader's wall clock.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub(crate) clock_lead_ms: u64,
     #[serde(default)]
     pub(crate) lineage: Lineage,
     pub(crate) skipped_time: SkippedTime,
@@ -121,6 +127,7 @@ impl State {
             self.last_node_id = self.metadata.nodes.keys().map(|id| id.0).fold(self.last_node_id, Ord::max);
         }
         self.last_cut = cut.timestamp;
+        self.clock_lead_ms = command.clock_lead_ms.unwrap_or(self.clock_lead_ms);
         self.skipped_time.record_cut(CutTime { timestamp: cut.timestamp, skipped_ms: command.skipped_ms });
         for advance in &cut.logs {
             let log = self.logs.entry(advance.log).or_default();

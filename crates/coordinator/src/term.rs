@@ -51,7 +51,9 @@ pub(crate) struct LeaderTerm {
 impl LeaderTerm {
     pub(crate) fn new(coordinator: Arc<Coordinator>, term: Term) -> Self {
         let state = coordinator.state.read();
-        let leader = Leader::new(&coordinator.config, &state, coordinator.get_now_ms());
+        let (wall_clock_ms, now) = (coordinator.read_wall_clock_ms(), tokio::time::Instant::now());
+        let timestamp = coordinator.timeline.lock().estimate_timestamp(&state, wall_clock_ms, now);
+        let leader = Leader::new(&coordinator.config, &state, timestamp, coordinator.get_now_ms());
         let broadcast_metadata = Mutex::new(state.metadata.clone());
         drop(state);
         let witnesses = Mutex::new(Witnesses::new(to_millis(coordinator.config.node_timeout)));
@@ -170,7 +172,7 @@ impl LeaderTerm {
                     () = self.has_earlier_cut_deadline.notified() => continue,
                 }
             }
-            let (wall_clock_ms, now_ms) = (self.read_wall_clock_ms(), coordinator.get_now_ms());
+            let (wall_clock_ms, now_ms) = (coordinator.read_wall_clock_ms(), coordinator.get_now_ms());
             let command = self.build_command(wall_clock_ms, now_ms)?;
             let is_applied = coordinator.machine.propose(self.term, rmp_serde::to_vec_named(&command)?.into()).await?;
             anyhow::ensure!(is_applied, "another command preceded the cut at {}", command.cut.timestamp);
@@ -246,13 +248,6 @@ impl LeaderTerm {
         };
         let timeout_ms = MAX_PLANNING_WAIT_MS.min(deadline.saturating_sub(last_cut) / 2);
         tokio::time::timeout(Duration::from_millis(timeout_ms), planning).await.ok();
-    }
-
-    fn read_wall_clock_ms(&self) -> u64 {
-        let offset_file = self.coordinator.config.clock_offset_file.as_ref();
-        let offset_ms =
-            offset_file.and_then(|path| tidemark_runtime::fs::read_to_string(path).ok()?.trim().parse().ok());
-        to_millis(tidemark_runtime::process::read_wall_clock()).saturating_add_signed(offset_ms.unwrap_or(0))
     }
 
     async fn publish_cuts(&self) -> anyhow::Result<()> {

@@ -148,6 +148,7 @@ impl Worker {
             storage_error: Some(error.clone()),
             has_complete_history: false,
             node: self.context.control.get_node_id(),
+            is_recoverable: false,
         });
         listed.map(ReplicaHandle::get_status).chain(failed).collect()
     }

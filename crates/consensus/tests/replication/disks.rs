@@ -164,11 +164,7 @@ async fn leader_with_an_unwritable_disk_steps_down_and_resumes_later() {
     let mut cluster = Cluster::start(3).await;
     cluster.assert_replicated(&cluster.commit_entries(1).await).await;
     let leader = cluster.wait_for_leader().await.leader.0;
-    // Creating the next segment fails while this path is a directory. Reads still succeed, as on a full disk.
-    let directory = cluster.get_directory(leader);
-    let (link_path, mark_path) = (directory.with_extension("link"), directory.join("wal.synced"));
-    std::os::unix::fs::symlink(&directory, &link_path).unwrap();
-    fs::rename(link_path, &mark_path).unwrap();
+    let mark_path = cluster.fail_next_segment(leader);
     let mut committed = cluster.commit_entries(50).await;
     wait_until("the error", || cluster.groups[&leader].get_status().storage_error.is_some()).await;
     wait_until("another leader", || cluster.find_leading_term().is_some_and(|term| term.leader != NodeId(leader)))

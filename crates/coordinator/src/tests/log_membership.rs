@@ -111,6 +111,21 @@ fn cuts_are_kept_for_the_previous_voters_until_the_replacement_is_committed() {
 }
 
 #[test]
+fn a_member_retires_only_after_its_successor_has_stored_the_discarded_cuts() {
+    let (mut harness, [a, b, c]) = start_with_log();
+    harness.initialize_logs();
+    let through = harness.state.last_cut;
+    [a, b, c].into_iter().for_each(|node| harness.report_status(node, through, None));
+    let spare = harness.register_node("d", Role::Ingest);
+    assert_eq!(harness.try_drain("c"), None);
+    harness.report_status(a, through, Some(harness.get_log().membership_version));
+    harness.report_status(spare, through - 1, None);
+    assert_eq!(harness.get_log().retiring, [c]);
+    harness.report_status(spare, through, None);
+    assert_eq!(harness.get_log().retiring, []);
+}
+
+#[test]
 fn a_new_log_includes_a_worker_that_is_down_only_beside_a_live_majority() {
     let (mut harness, [a, b, c]) = start_with_log();
     harness.lose_node(a);

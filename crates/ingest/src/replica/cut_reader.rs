@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 use futures::Stream;
@@ -187,7 +188,10 @@ impl CutReader {
                 }
                 self.has_gap = false;
             }
-            Ok(CutHistory::Compacted { .. }) => return self.read_discarded_cuts().await,
+            Ok(CutHistory::Compacted { through }) => {
+                self.context.discarded_timestamp.fetch_max(through, Ordering::Relaxed);
+                return self.read_discarded_cuts().await;
+            }
             Err(error) => {
                 tracing::warn!(%log, %error, "cannot fetch missed cuts");
                 tokio::time::sleep(MAINTENANCE_INTERVAL).await;

@@ -4,6 +4,7 @@
 mod checkpoint_policy;
 mod checkpointer;
 mod cut_reader;
+mod discarded_cuts;
 mod leadership;
 mod membership;
 mod served_tables;
@@ -48,6 +49,15 @@ struct ReplicaContext {
     checkpoint_timestamp: AtomicU64,
     /// The replica needs no cut through this time from the coordinators, even after a restart.
     recoverable_timestamp: watch::Sender<Timestamp>,
+    /// The coordinators are known to have discarded the cuts through this time.
+    discarded_timestamp: AtomicU64,
+}
+
+impl ReplicaContext {
+    /// Returns whether a restart would need the checkpoint of a peer.
+    fn lacks_discarded_cuts(&self) -> bool {
+        *self.recoverable_timestamp.borrow() < self.discarded_timestamp.load(Ordering::Relaxed)
+    }
 }
 
 /// The worker's handle to a running replica. Dropping it stops the replica's task.
@@ -69,6 +79,7 @@ impl ReplicaHandle {
             applied_timestamp: AtomicU64::new(0),
             checkpoint_timestamp: AtomicU64::new(0),
             recoverable_timestamp: watch::Sender::new(0),
+            discarded_timestamp: AtomicU64::new(0),
         });
         let (requests, request_receiver) = mpsc::unbounded_channel();
         let (replica, worker) = (Replica::new(context.clone(), created_at), context.worker.clone());
@@ -109,6 +120,7 @@ impl ReplicaHandle {
             storage_error: status.storage_error.or_else(|| context.group.get_write_error()),
             has_complete_history: context.worker.host.has_complete_history(context.log),
             node: context.worker.control.get_node_id(),
+            is_recoverable: status.is_caught_up && !context.lacks_discarded_cuts(),
         }
     }
 
@@ -151,6 +163,8 @@ struct Replica {
     checkpointer: Checkpointer,
     cuts: CutRecorder,
     created_at: Timestamp,
+    /// False while earlier cuts are replayed.
+    is_at_latest_cut: bool,
     applied_changes: metrics::Counter,
     apply_seconds: metrics::Histogram,
 }
@@ -165,6 +179,7 @@ impl Replica {
             checkpointer: Checkpointer::new(context.clone()),
             cuts: CutRecorder::new(created_at),
             created_at,
+            is_at_latest_cut: false,
             applied_changes: metrics::counter!("tidemark_log_applied_changes_total", &labels),
             apply_seconds: metrics::histogram!("tidemark_log_cut_apply_seconds", &labels),
             context,
@@ -177,6 +192,7 @@ impl Replica {
         let (mut status, mut closed) = (group.watch_status(), pin!(group.wait_until_closed()));
         let mut background_tasks = tidemark_runtime::task::JoinSet::new();
         background_tasks.spawn(membership::follow_membership(self.context.clone()));
+        background_tasks.spawn(discarded_cuts::follow_discarded_cuts(self.context.clone()));
         let mut request_batch = Vec::new();
         let mut checkpoint_timer = tokio::time::interval(BACKGROUND_INTERVAL);
         checkpoint_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -226,7 +242,12 @@ impl Replica {
         }
         if self.tables.can_checkpoint() {
             self.checkpointer.record_drops(self.tables.take_dropped_bytes());
-            self.checkpointer.start_if_due(&self.state, self.tables.get_tables(), recoverable.is_none());
+            // During a replay, a later entry may still have the discarded cuts.
+            let has_applied_discarded_cuts = self.is_at_latest_cut
+                && self.state.get_timestamp() >= self.context.discarded_timestamp.load(Ordering::Relaxed);
+            let is_required =
+                recoverable.is_none() || (has_applied_discarded_cuts && self.context.lacks_discarded_cuts());
+            self.checkpointer.start_if_due(&self.state, self.tables.get_tables(), is_required);
         }
     }
 
@@ -270,6 +291,7 @@ impl Replica {
             self.cuts.record_cut(timestamp, cut, entries.cut_times);
             self.leadership.append_cuts(&mut self.cuts)?;
         }
+        self.is_at_latest_cut = is_latest;
         if is_latest {
             self.review_checkpoint();
         }

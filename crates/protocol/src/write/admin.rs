@@ -36,4 +36,6 @@ pub struct LogReplicaStatus {
     pub has_complete_history: bool,
     /// The worker that answers, which may have taken over the address of another one.
     pub node: NodeId,
+    /// Whether its own disk has the entries that its peers had at its start, and the cuts that the coordinators lack.
+    pub is_recoverable: bool,
 }

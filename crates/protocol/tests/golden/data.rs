@@ -172,6 +172,7 @@ fn write_messages_keep_their_bytes() {
         checkpoint_timestamp: 4,
         storage_error: Some("e".into()),
         has_complete_history: true,
+        is_recoverable: false,
         node: NODE,
     };
     let mut encodings = Encodings::default();

@@ -57,7 +57,7 @@ impl Monitor {
         require(storage_error.is_none(), "the coordinator cannot write to the disk")
     }
 
-    /// Another replica of a log may be stopped only once this one takes part in its quorum and has its history.
+    /// Another replica of a log may be stopped only once this one votes, and has its tables and its history on disk.
     async fn check_ingest_worker(&self, control: &ControlClient, expected_count: usize) -> Result<(), String> {
         let client =
             RpcClient::<_, Vec<LogReplicaStatus>>::new(&self.network, self.network.get_address(), Service::Admin);
@@ -69,6 +69,7 @@ impl Monitor {
             require(replica.storage_error.is_none(), &format!("log {log} has a storage error; see `tidemark logs`"))?;
             require(replica.awaited_peers.is_empty(), &format!("log {log} waits for its other replicas"))?;
             require(replica.is_voter && replica.applied_timestamp > 0, &format!("log {log} is catching up"))?;
+            require(replica.is_recoverable, &format!("log {log} cannot recover from this worker's disk yet"))?;
         }
         check_worker(control)?;
         for LogReplicaStatus { log, has_complete_history, .. } in replicas {

@@ -36,6 +36,13 @@ impl HttpClient {
         self.with_authorization(format!("Basic {}", BASE64_STANDARD.encode(format!("{user}:{password}"))))
     }
 
+    /// Returns the value of `series`, or 0 if it is absent.
+    pub async fn fetch_metric(&self, series: &str) -> f64 {
+        let metrics = self.wait_for_response("/metrics", 200, "").await;
+        let value = metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
+        value.map_or(0.0, |value| value.parse().unwrap())
+    }
+
     pub fn with_authorization(&self, authorization: String) -> Self {
         Self { authorization: Some(authorization), ..self.clone() }
     }

@@ -38,9 +38,7 @@ impl Node {
 
     /// Returns the value of `series`, a metric's name with its labels. A series that is absent counts as 0.
     pub async fn fetch_metric(&self, series: &str) -> f64 {
-        let metrics = http::HttpClient::new(&self.http_address).wait_for_response("/metrics", 200, "").await;
-        let value = metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
-        value.map_or(0.0, |value| value.parse().unwrap())
+        http::HttpClient::new(&self.http_address).fetch_metric(series).await
     }
 }
 

@@ -195,6 +195,10 @@ impl Deployment {
         self.get_http_client(process).wait_for_response("/metrics", 200, expected).await;
     }
 
+    pub async fn fetch_metric(&self, process: &str, series: &str) -> f64 {
+        self.get_http_client(process).fetch_metric(series).await
+    }
+
     pub async fn connect(&self, frontend: &str) -> Client {
         let url = format!("postgres://postgres@{}/postgres", self.processes[frontend].sql_address);
         let (client, connection) =

@@ -11,8 +11,11 @@ mod duplicates;
 mod durable_evidence;
 mod foreign_directories;
 mod old_directories;
+mod outage_time;
 mod power_loss;
 mod proxy;
+#[cfg(target_os = "linux")]
+mod recoverable_replicas;
 mod retries;
 mod slow_links;
 mod unreadable_files;

@@ -1,0 +1,25 @@
+# D36: an outage expires no deadline while the timeline is ahead of the wall clock
+
+**Partly open. Found by** the `operator3` tests.
+
+**How it showed.** A leader's clock had once been 2 minutes ahead. Later, a write that had given 40003 committed after an outage of 20 s and
+after a read without its row, so the documented retry stored it twice.
+
+**Cause.** A new leader continued at the last cut. Only a wall clock ahead of that cut made the outage count.
+
+**Fix** (`coordinator/src/timeline_estimate.rs`). A leader whose process has seen cuts being made continues by its monotonic clock. For a
+restarted one, the replicated state has the last leader's lead over its wall clock, which gives the wall time since the last cut. It adds at most
+65 s of that, which exceeds every deadline, and 11 s if its clock is over 1 s before that of the last cut.
+
+**Rejected.** Using the wall clock at every election: with skew between the coordinators, each round of leaders would add the skew again.
+
+**What remains.** A restarted leader whose clock has lost about the length of the outage cannot measure it, and the deadline is late by that
+loss. With a clock further behind, the same holds for the longer deadline of a write above 5 MB. The disks and the clock then equal those of an
+immediate restart. A rule without clocks must therefore treat every restart of the coordinators alike: either serve nothing for the longest deadline,
+or add it to the timeline, which then drifts ahead and expires temporal rows early.
+
+**Cost.** If clocks change while the new leader's process is down, the timeline can get up to 65 s further ahead. A lead no longer shrinks
+by the first 65 s of an outage, and not at all while a coordinator survives it and is elected. One stored field, absent without a lead.
+
+**Tests.** `an_outage_takes_time_on_a_timeline_that_is_ahead_of_the_wall_clock` and the module's own. The rest is an expected failure in
+`tests/known_issues`: `clock_hides_outage.py D36`.
