@@ -113,8 +113,12 @@ impl Deref for Runtime {
 
 impl Drop for Runtime {
     fn drop(&mut self) {
-        if let Some(runtime) = self.owned.take() {
-            runtime.shutdown_background();
+        let Some(runtime) = self.owned.take().map(std::mem::ManuallyDrop::new) else { return };
+        // No thread is detached while it may exit: glibc's `pthread_detach` can then read its unmapped stack. So another
+        // thread joins those of the runtime, and its own handle is leaked.
+        match std::thread::Builder::new().spawn(|| drop(std::mem::ManuallyDrop::into_inner(runtime))) {
+            Ok(thread) => std::mem::forget(thread),
+            Err(error) => tracing::error!(%error, "cannot stop a runtime; raise the limit on processes"),
         }
     }
 }
