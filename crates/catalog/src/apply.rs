@@ -265,6 +265,7 @@ impl Catalog {
         }
         let may_invalidate_writes = self.may_invalidate_writes(operation);
         let is_skipped = self.is_skipped(operation);
+        let changes_schema_access = self.changes_schema_access(operation);
         match operation {
             CatalogOp::Restore { backup_timestamp, step } => {
                 self.apply_restore_step(*backup_timestamp, step, timestamp)?
@@ -369,6 +370,9 @@ impl Catalog {
         self.record_privilege_change(operation);
         if !is_skipped {
             self.record_change_time(operation, timestamp);
+        }
+        if changes_schema_access {
+            self.record_access_time(operation, timestamp);
         }
         if may_invalidate_writes {
             self.last_invalidation_version = self.version;
