@@ -17,6 +17,9 @@ mod peek;
 mod stream;
 
 pub use cache::{CacheConfig, PartitionCache};
-pub use history::{ArchiveCopier, HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile, compute_checksum, upload_file};
+pub use history::{
+    ArchiveCopier, HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile, compute_batch_checksum, compute_checksum,
+    upload_file,
+};
 pub use host::{HostConfig, HostedPartition, PartitionHost, SnapshotRequests};
 pub use peek::{Reducer, evaluate_peek};

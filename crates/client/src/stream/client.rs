@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
-use tidemark_repr::Timestamp;
+use tidemark_repr::{Timestamp, UpdateBatch};
 use tidemark_runtime::Service;
 use tokio::sync::Semaphore;
 
@@ -139,6 +139,19 @@ impl StreamClient {
         limit_bytes: usize,
     ) -> UpdateStream {
         self.open_consumer(ConsumerState::new(sources, start, limit_bytes))
+    }
+
+    /// Follows `sources` from a snapshot at `as_of`, of which it keeps and delivers only the result of `summarize_chunk`
+    /// for each chunk. That result must have the timestamp of the chunk.
+    pub fn open_with_snapshot_summary(
+        &self,
+        sources: Vec<StreamSource>,
+        as_of: Timestamp,
+        summarize_chunk: fn(&UpdateBatch) -> UpdateBatch,
+    ) -> UpdateStream {
+        let mut state = ConsumerState::new(sources, StreamStart::Snapshot { as_of }, usize::MAX);
+        state.summarize_chunk = Some(summarize_chunk);
+        self.open_consumer(state)
     }
 
     /// Follows `sources` from a snapshot at `as_of`, which takes one permit of `budget` per byte, until

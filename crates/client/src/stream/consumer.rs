@@ -112,6 +112,8 @@ pub(super) struct ConsumerState {
     snapshot_memory: MemoryReservation,
     /// The bytes that the snapshot has taken from a budget that several streams share.
     pub snapshot_budget: Option<OwnedSemaphorePermit>,
+    /// Replaces each chunk of the snapshot when it arrives.
+    pub summarize_chunk: Option<fn(&UpdateBatch) -> UpdateBatch>,
     /// Covers the later updates until the reader takes them.
     backlog_memory: MemoryReservation,
     pub large_timestamps: LargeTimestamps,
@@ -138,6 +140,7 @@ impl ConsumerState {
             snapshot_limit_bytes,
             snapshot_memory: MemoryReservation::default(),
             snapshot_budget: None,
+            summarize_chunk: None,
             backlog_memory: MemoryReservation::default(),
             large_timestamps: LargeTimestamps::default(),
             may_have_announcement: false,
@@ -383,6 +386,7 @@ impl ConsumerState {
     }
 
     fn push_snapshot_chunk(&mut self, index: usize, batch: UpdateBatch) -> Result<(), StreamError> {
+        let batch = self.summarize_chunk.map(|summarize_chunk| summarize_chunk(&batch)).unwrap_or(batch);
         self.merger.push_snapshot_chunk(index, batch).map_err(StreamError::Failed)?;
         if self.merger.get_snapshot_bytes() > self.snapshot_limit_bytes {
             return Err(StreamError::SnapshotTooLarge { limit_bytes: self.snapshot_limit_bytes });

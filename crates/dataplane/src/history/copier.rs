@@ -240,19 +240,21 @@ impl ArchiveCopier {
 }
 
 /// Returns the sum of each update's hash times its diff, which depends neither on their order nor on consolidation.
-pub async fn compute_checksum(batches: Vec<UpdateBatch>) -> u64 {
+pub fn compute_batch_checksum(batch: &UpdateBatch) -> u64 {
     fn hash_update(value: impl Hash, diff: Diff) -> u64 {
         let mut hasher = DefaultHasher::new();
         value.hash(&mut hasher);
         hasher.finish().wrapping_mul(diff as u64)
     }
+    let rows = batch.rows.iter().map(|(row, diff)| hash_update(row.as_bytes(), diff));
+    rows.chain(batch.errors.iter().map(|(error, diff)| hash_update(error, *diff))).fold(0, u64::wrapping_add)
+}
+
+/// Returns the sum of [`compute_batch_checksum`] over `batches`, which a background job computes.
+pub async fn compute_checksum(batches: Vec<UpdateBatch>) -> u64 {
     let sum_hashes = move || {
-        let hashes = batches.iter().flat_map(|batch| {
-            work::charge_rows(batch.rows.len());
-            let rows = batch.rows.iter().map(|(row, diff)| hash_update(row.as_bytes(), diff));
-            rows.chain(batch.errors.iter().map(|(error, diff)| hash_update(error, *diff)))
-        });
-        hashes.fold(0, u64::wrapping_add)
+        let batches = batches.iter().inspect(|batch| work::charge_rows(batch.rows.len()));
+        batches.map(compute_batch_checksum).fold(0, u64::wrapping_add)
     };
     pool::run_job(Priority::Background, sum_hashes).await
 }

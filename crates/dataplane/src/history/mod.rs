@@ -31,7 +31,7 @@ mod tests;
 use tidemark_repr::work;
 use tidemark_runtime::pool::{self, Priority};
 
-pub use copier::{ArchiveCopier, compute_checksum, upload_file};
+pub use copier::{ArchiveCopier, compute_batch_checksum, compute_checksum, upload_file};
 pub use directory::HistoryDirectory;
 pub(crate) use directory::count_batch_bytes;
 pub use file::HistoryFile;

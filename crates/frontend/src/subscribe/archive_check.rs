@@ -8,9 +8,8 @@ use std::ops::Range;
 
 use tidemark_catalog::Catalog;
 use tidemark_dataflow::Source;
-use tidemark_dataplane::compute_checksum;
-use tidemark_protocol::stream::StreamStart;
-use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_dataplane::{compute_batch_checksum, compute_checksum};
+use tidemark_repr::{Datum, Row, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch};
 
 use super::input::InputStream;
 use super::position::is_archived_view;
@@ -42,14 +41,27 @@ async fn sum_updates(
     source: &Source,
     times: Range<Timestamp>,
 ) -> SqlResult<u64> {
-    let (sources, start) = (std::slice::from_ref(source), StreamStart::Snapshot { as_of: times.start });
-    let mut stream = InputStream::open(frontend, catalog, sources, start, frontend.config.max_result_bytes)?;
+    let open_stream = |sources| frontend.streams.open_with_snapshot_summary(sources, times.start, summarize_chunk);
+    let mut stream = InputStream::open_with_stream(frontend, catalog, std::slice::from_ref(source), open_stream)?;
     let (mut checksum, mut upper) = (0_u64, times.start);
     while upper < times.end {
         let advance = stream.receive_advance().await.map_err(|error| error.to_sql_error(catalog))?;
         let batches = advance.updates.into_iter().map(|update| update.batch);
-        let batches = batches.filter(|batch| batch.timestamp < times.end).collect();
-        (checksum, upper) = (checksum.wrapping_add(compute_checksum(batches).await), advance.upper);
+        let (summaries, changes): (Vec<_>, Vec<_>) =
+            batches.filter(|batch| batch.timestamp < times.end).partition(|batch| batch.timestamp == times.start);
+        for (row, _) in summaries.iter().flat_map(|summary| summary.rows.iter()) {
+            let Some(Datum::Int(chunk_checksum)) = row.iter().next() else {
+                return Err(SqlError::internal("the summary of a snapshot chunk has no checksum"));
+            };
+            checksum = checksum.wrapping_add(chunk_checksum as u64);
+        }
+        (checksum, upper) = (checksum.wrapping_add(compute_checksum(changes).await), advance.upper);
     }
     Ok(checksum)
+}
+
+/// Returns one row with the checksum of `chunk`, so that the memory of the check does not depend on the size of the view.
+fn summarize_chunk(chunk: &UpdateBatch) -> UpdateBatch {
+    let row = Row::pack([Datum::Int(compute_batch_checksum(chunk) as i64)]);
+    UpdateBatch::new(chunk.timestamp, [(row, 1)].into_iter().collect())
 }

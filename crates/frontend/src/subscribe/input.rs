@@ -118,12 +118,23 @@ impl InputStream {
         start: StreamStart,
         limit_bytes: usize,
     ) -> SqlResult<Self> {
+        let open_stream = |sources| frontend.streams.open_with_snapshot_limit(sources, start, limit_bytes);
+        Self::open_with_stream(frontend, catalog, sources, open_stream)
+    }
+
+    /// Follows `sources`, starting with the stream that `open_stream` returns for their partitions.
+    pub fn open_with_stream(
+        frontend: &Frontend,
+        catalog: &Catalog,
+        sources: &[Source],
+        open_stream: impl FnOnce(Vec<StreamSource>) -> UpdateStream,
+    ) -> SqlResult<Self> {
         let inputs = sources.iter().map(|source| Input::new(source, catalog)).collect::<SqlResult<Vec<_>>>()?;
         let route = build_route(&inputs, |_| None);
         Ok(Self {
             control: frontend.node.control.clone(),
             client: frontend.streams.clone(),
-            stream: frontend.streams.open_with_snapshot_limit(list_sources(&inputs, &route), start, limit_bytes),
+            stream: open_stream(list_sources(&inputs, &route)),
             inputs,
             route,
             upper: 0,

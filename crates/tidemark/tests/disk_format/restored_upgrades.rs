@@ -110,3 +110,29 @@ async fn a_subscription_that_ends_before_an_upgrade_gets_no_change_of_the_new_bu
     let expected = [format!("{start}|1|1|NULL"), format!("{deleted_at}|-1|1|NULL")];
     assert_eq!(query_rows(&client, &format_subscription(1)).await, expected);
 }
+
+#[tokio::test]
+async fn a_replay_before_an_upgrade_needs_no_memory_for_the_rows_of_its_last_time() {
+    let (original, backup_directory) = (TestCluster::start_small(), tempfile::tempdir().unwrap());
+    let client = original.connect(0).await;
+    let schema = "CREATE TABLE parts (id int PRIMARY KEY);
+        CREATE MATERIALIZED VIEW labels WITH (RETAIN HISTORY FOR '1h') AS SELECT id, repeat('x', 2000) FROM parts";
+    query_rows(&client, schema).await;
+    let start = query_integer(&client, "SELECT mz_now()::bigint + count(*) FROM labels").await;
+    for first_id in (0..1000).step_by(100) {
+        query_rows(&client, &format!("INSERT INTO parts SELECT generate_series({first_id}, {first_id} + 99)")).await;
+    }
+    let upgraded_at = query_integer(&client, "SHOW last_commit_timestamp").await + 1;
+    query_rows(&client, &format!("SET min_timestamp = {upgraded_at}; INSERT INTO parts VALUES (1000)")).await;
+    run_tool(&original, "backup", backup_directory.path());
+    drop(original);
+    let manifest_path = backup_directory.path().join("manifest.json");
+    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&manifest_path).unwrap()).unwrap();
+    manifest["upgrades"] = json!([upgraded_at]);
+    manifest.as_object_mut().unwrap().remove("checksum");
+    std::fs::write(manifest_path, manifest.to_string()).unwrap();
+    let restored = TestCluster::start(&[&TOPOLOGY[..], &["--set=frontend.max-result-bytes=1000000"]].concat());
+    run_tool(&restored, "restore", backup_directory.path());
+    let subscription = format!("SUBSCRIBE labels AS OF {start} UP TO {upgraded_at}");
+    assert_eq!(query_rows(&restored.connect(0).await, &subscription).await.len(), 1000);
+}
