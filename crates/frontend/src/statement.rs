@@ -109,6 +109,21 @@ impl Parsed {
         }
         Ok(compiled)
     }
+
+    /// Returns the plan before its optimization. It is not cached.
+    pub fn bind_statement(
+        &self,
+        catalog: &Catalog,
+        context: &BindContext,
+        parameter_hints: &[Option<ScalarType>],
+    ) -> SqlResult<BoundStatement> {
+        run_planning(|| tidemark_sql::bind(catalog, context, &self.statement, parameter_hints)).0
+    }
+}
+
+/// Returns whether `error` is about resources, an interruption or an internal failure, and not about the statement.
+pub fn is_transient_error(error: &SqlError) -> bool {
+    matches!(&error.state.0[..2], b"53" | b"57" | b"XX")
 }
 
 /// A statement that is ready to execute.

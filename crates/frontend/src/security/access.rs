@@ -123,6 +123,6 @@ impl ReadAccess {
                 "privileges that the subscription can depend on were revoked and granted since its last fetch";
             return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Resume the subscription."));
         }
-        self.query.as_mut().map_or(Ok(()), |query| query.check_meaning(catalog))
+        self.query.as_mut().map_or(Ok(()), |query| query.check_meaning(&self.checked_catalog, catalog))
     }
 }

@@ -12,19 +12,16 @@
 //! - A resume is accepted only if no name has changed its meaning since the position ([`Catalog::check_definitions`]),
 //!   and if its plan has the same rows as the plan for the columns of the position.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
-use tidemark_expr::{LocalId, RelationExpr, ScalarExpr};
-use tidemark_repr::{CollectionId, Column, Row, SqlError, SqlResult, SqlState, Timestamp};
-use tidemark_sql::BindContext;
+use tidemark_expr::RelationExpr;
+use tidemark_repr::{CollectionId, Column, Row, ScalarType, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_sql::optimizer::optimize;
+use tidemark_sql::{BindContext, Plan};
 
-use crate::statement::{Action, Compiled, Parsed};
-
-/// Replaces an added column. No statement has this parameter, and the optimizer removes it if nothing needs it.
-const MARKER: ScalarExpr = ScalarExpr::Parameter(usize::MAX);
+use super::column_analysis::{ColumnAnalysis, MARKER};
+use crate::statement::{Action, Compiled, Parsed, is_transient_error};
 
 /// The statement of a running subscription.
 pub struct SubscribedQuery {
@@ -64,13 +61,13 @@ impl SubscribedQuery {
     }
 
     /// Fails with 72000 if the statement can have other rows in the later `catalog`. If `*` only gives it further result
-    /// columns, the subscription continues with the original ones.
-    pub fn check_meaning(&mut self, catalog: &Arc<Catalog>) -> SqlResult<()> {
-        self.check_names(catalog)?;
+    /// columns, the subscription continues with the original ones. `checked_catalog` is the last one that passed this check.
+    pub fn check_meaning(&mut self, checked_catalog: &Arc<Catalog>, catalog: &Arc<Catalog>) -> SqlResult<()> {
+        self.check_names(checked_catalog, catalog)?;
         self.check_columns(catalog)
     }
 
-    fn check_names(&mut self, catalog: &Arc<Catalog>) -> SqlResult<()> {
+    fn check_names(&mut self, checked_catalog: &Arc<Catalog>, catalog: &Arc<Catalog>) -> SqlResult<()> {
         let Compiled { definitions, dependencies, .. } = self.compiled.get_row_source();
         if let Some(name) = catalog.find_hiding_name(definitions) {
             let message = format!("\"{}\" now means another relation than the subscription reads", name.item);
@@ -83,7 +80,11 @@ impl SubscribedQuery {
             || dependencies.iter().any(|id| catalog.get_item(*id).is_none())
         {
             let compiled = self.compile_statement(&self.select_columns(catalog, self.column_timestamp))?;
-            if compiled.as_deref().map(get_relation).transpose()? != Some(get_relation(&self.compiled)?) {
+            if compiled.as_deref().map(get_relation).transpose()? != Some(get_relation(&self.compiled)?)
+                && self
+                    .plan_without_barriers(catalog)
+                    .is_none_or(|plan| Some(plan) != self.plan_without_barriers(checked_catalog))
+            {
                 let message = "a change of a schema, a relation or a grant changes the result of the subscription";
                 return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a snapshot."));
             }
@@ -127,12 +128,32 @@ impl SubscribedQuery {
 
     /// Returns `None` if the statement is invalid in `catalog`.
     fn compile_statement(&self, catalog: &Arc<Catalog>) -> SqlResult<Option<Arc<Compiled>>> {
-        let hints = Vec::from_iter(self.compiled.parameter_types.iter().copied().map(Some));
-        match self.parsed.compile(catalog, &self.context, &hints) {
-            // These classes concern resources, interruptions and internal errors.
-            Err(error) if matches!(&error.state.0[..2], b"53" | b"57" | b"XX") => Err(error),
+        match self.parsed.compile(catalog, &self.context, &self.list_parameter_hints()) {
+            Err(error) if is_transient_error(&error) => Err(error),
             result => Ok(result.ok()),
         }
+    }
+
+    /// Returns the plan for the original columns in `catalog` without its barriers, which depend on privileges and
+    /// change no row. The result serves only for comparisons.
+    fn plan_without_barriers(&self, catalog: &Arc<Catalog>) -> Option<RelationExpr> {
+        let catalog = self.select_columns(catalog, self.column_timestamp);
+        let plan = match self.parsed.bind_statement(&catalog, &self.context, &self.list_parameter_hints()).ok()?.plan {
+            Plan::CopyTo(copy) => copy.statement.plan.clone(),
+            Plan::Declare { statement, .. } => statement.plan.clone(),
+            plan => plan,
+        };
+        let Plan::Subscribe(mut plan) = plan else { return None };
+        plan.relation.visit_mut(&mut |operator| {
+            if let RelationExpr::Barrier { input, .. } = operator {
+                *operator = input.take();
+            }
+        });
+        Some(optimize(plan.relation, &catalog))
+    }
+
+    fn list_parameter_hints(&self) -> Vec<Option<ScalarType>> {
+        self.compiled.parameter_types.iter().copied().map(Some).collect()
     }
 }
 
@@ -156,12 +177,11 @@ pub fn check_same_rows(
     let column_counts = counts.filter(|(old, new)| old != new).map(|(old, _)| old).collect();
     let added = AddedColumns { column_counts, catalog: earlier_catalog };
     let Some(&(table, _)) = added.column_counts.first() else { return Ok(()) };
-    let (relation, expected) = (get_relation(later)?, added.normalize_plan(get_relation(earlier)?.clone()));
+    let (mut relation, expected) = (get_relation(later)?.clone(), added.normalize_plan(get_relation(earlier)?.clone()));
+    let has_changed_ties = ColumnAnalysis::analyze_plan(&mut relation, earlier_catalog).has_changed_ties;
     let [columns, earlier_columns] = [later, earlier].map(|plan| plan.columns.as_deref().unwrap_or_default());
-    let indexes = added.find_earlier_columns(relation, columns, earlier_columns);
-    if indexes.is_some_and(|indexes| added.normalize_plan(relation.clone().project(indexes)) == expected)
-        && !TieAnalysis::analyze_plan(&added.normalize_plan(relation.clone()), &mut BTreeMap::new()).has_changed_ties
-    {
+    let indexes = added.find_earlier_columns(&relation, columns, earlier_columns);
+    if !has_changed_ties && indexes.is_some_and(|indexes| added.normalize_plan(relation.project(indexes)) == expected) {
         return Ok(());
     }
     let table = &later_catalog.require_item(table)?.name;
@@ -217,52 +237,7 @@ impl AddedColumns<'_> {
     }
 }
 
-fn has_own_marker(operator: &RelationExpr) -> bool {
-    operator.list_scalars().into_iter().any(|scalar| scalar.contains(|operand| *operand == MARKER))
-}
-
 fn has_marker(plan: &RelationExpr) -> bool {
-    has_own_marker(plan) || plan.list_inputs().into_iter().any(has_marker)
-}
-
-/// Decides whether an added column can select among rows that differ in the earlier columns. Ties are broken by the whole
-/// row, in which an added column follows the earlier ones of its own table, but can precede those of another input.
-#[derive(Clone, Copy, Default)]
-struct TieAnalysis {
-    has_added_column: bool,
-    combines_inputs: bool,
-    has_changed_ties: bool,
-}
-
-impl TieAnalysis {
-    /// `bindings` has the results for the values of the enclosing `Let` operators.
-    fn analyze_plan(plan: &RelationExpr, bindings: &mut BTreeMap<LocalId, Self>) -> Self {
-        let combines_inputs = match plan {
-            RelationExpr::LocalGet { id, .. } => return bindings.get(id).copied().unwrap_or_default(),
-            RelationExpr::Let { id, value, body } => {
-                let value = Self::analyze_plan(value, bindings);
-                bindings.insert(*id, value);
-                return Self::analyze_plan(body, bindings);
-            }
-            RelationExpr::BinaryJoin { kind, .. } => kind.has_right_columns(),
-            RelationExpr::Join { .. } | RelationExpr::FlatMap { .. } | RelationExpr::Union { .. } => true,
-            _ => false,
-        };
-        let mut result = Self { has_added_column: has_own_marker(plan), combines_inputs, has_changed_ties: false };
-        for input in plan.list_inputs() {
-            let input = Self::analyze_plan(input, bindings);
-            result.has_added_column |= input.has_added_column;
-            result.combines_inputs |= input.combines_inputs;
-            result.has_changed_ties |= input.has_changed_ties;
-        }
-        match plan {
-            // It needs all columns of its input, so an added one there makes the two plans differ.
-            RelationExpr::Distinct { .. } => result.has_added_column = false,
-            RelationExpr::TopK { .. } | RelationExpr::Window { .. } => {
-                result.has_changed_ties |= result.has_added_column && result.combines_inputs;
-            }
-            _ => {}
-        }
-        result
-    }
+    plan.list_scalars().into_iter().any(|scalar| scalar.contains(|operand| *operand == MARKER))
+        || plan.list_inputs().into_iter().any(has_marker)
 }

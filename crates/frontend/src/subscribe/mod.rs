@@ -5,6 +5,7 @@
 //! call loses nothing.
 
 mod archive_check;
+mod column_analysis;
 mod copy;
 mod definition;
 mod envelope;

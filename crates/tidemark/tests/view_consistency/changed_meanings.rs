@@ -166,3 +166,123 @@ async fn a_subscription_ends_when_a_constant_of_its_plan_would_change() {
         query_rows(&client, "ROLLBACK").await;
     }
 }
+
+#[tokio::test]
+async fn an_added_column_that_splits_no_group_and_breaks_no_tie_ends_no_subscription() {
+    let schema = format!(
+        "CREATE TABLE bays (bay int PRIMARY KEY, zone int) {RETAINED}; CREATE TABLE lanes (bay int, width int) {RETAINED};
+        CREATE TABLE crates (id int PRIMARY KEY, bay int, weight int) {RETAINED};
+        INSERT INTO bays VALUES (2, 3); INSERT INTO lanes VALUES (2, 4), (2, 4)"
+    );
+    let (cluster, migrator) = start_with_statements(&[]).await;
+    let before = commit_write(&migrator, &schema).await;
+    let unchanged = [
+        "SELECT b.*, count(id) FROM bays b LEFT JOIN crates USING (bay) GROUP BY b.bay",
+        "SELECT sum(weight), b.*, array_agg(id) FROM crates JOIN bays b USING (bay) GROUP BY b.bay HAVING count(*) > 0",
+        "SELECT b.*, avg(weight) mean FROM bays b JOIN crates USING (bay) GROUP BY b.bay ORDER BY mean LIMIT 5",
+        "SELECT b.*, c.*, count(*) FROM bays b, crates c, lanes GROUP BY b.bay, c.id",
+        "SELECT b.*, rank() OVER (ORDER BY count(*)) FROM bays b JOIN crates USING (bay) GROUP BY b.bay",
+        "SELECT * FROM bays b, LATERAL (SELECT * FROM crates WHERE bay = b.bay ORDER BY weight LIMIT 2) c",
+        "SELECT * FROM crates c LEFT JOIN LATERAL (SELECT * FROM lanes WHERE bay = c.bay ORDER BY width LIMIT 1) l ON true",
+        "SELECT * FROM crates WHERE weight = (SELECT max(weight) FROM crates) ORDER BY bay LIMIT 2",
+        "SELECT *, (SELECT zone FROM bays WHERE bay = c.bay) FROM crates c ORDER BY weight LIMIT 2",
+        "SELECT *, (SELECT count(*) FROM lanes WHERE bay = c.bay) FROM crates c ORDER BY id LIMIT 2",
+        "SELECT * FROM bays JOIN crates USING (bay) ORDER BY id DESC LIMIT 2",
+        "SELECT * FROM crates LEFT JOIN bays USING (bay) ORDER BY weight LIMIT 2",
+        "SELECT DISTINCT ON (bay) * FROM bays JOIN crates USING (bay) ORDER BY bay, weight",
+        "SELECT *, sum(weight) OVER (PARTITION BY bay), rank() OVER (ORDER BY width) FROM lanes JOIN crates USING (bay)",
+        "SELECT *, row_number() OVER (PARTITION BY zone ORDER BY id) FROM bays JOIN crates USING (bay)",
+    ];
+    let changed = [
+        "SELECT * FROM lanes JOIN crates USING (bay) ORDER BY width LIMIT 2",
+        "SELECT * FROM lanes LEFT JOIN crates USING (bay) ORDER BY weight LIMIT 2",
+        "SELECT * FROM lanes, crates, generate_series(1, 2) ORDER BY id LIMIT 2",
+        "WITH l AS (TABLE lanes) SELECT * FROM crates, l a, l b ORDER BY id LIMIT 2",
+        "SELECT *, 1 FROM crates UNION ALL SELECT *, 2 FROM crates ORDER BY id LIMIT 1",
+        "SELECT *, row_number() OVER (ORDER BY width) FROM lanes JOIN crates USING (bay)",
+        "SELECT *, sum(weight) OVER (ORDER BY width ROWS 1 PRECEDING) FROM lanes JOIN crates USING (bay)",
+        "SELECT *, array_agg(weight) OVER (PARTITION BY bay) FROM lanes JOIN crates USING (bay)",
+        "SELECT count(*) FROM (SELECT * FROM lanes, crates) joined (a, b, c) GROUP BY a, c",
+        "SELECT b.*, to_jsonb(b), count(*) FROM bays b JOIN crates USING (bay) GROUP BY b.bay",
+    ];
+    let mut subscribers = Vec::new();
+    for query in unchanged.into_iter().chain(changed) {
+        let client = connect_with_search_path(&cluster, "postgres", "public").await;
+        query_rows(&client, &format_cursor(query)).await;
+        subscribers.push((client, query));
+    }
+    let migration =
+        ["bays", "lanes", "crates"].map(|table| format!("ALTER TABLE {table} ADD note text DEFAULT 'new';"));
+    let after = commit_write(&migrator, &(migration.concat() + "INSERT INTO crates VALUES (1, 2, 9)")).await;
+    let (mut ended, mut refused) = (Vec::new(), Vec::new());
+    for (client, query) in subscribers {
+        let fetched_rows = query_unless_refused(&client, "FETCH 1 changes").await;
+        let resumed_rows = query_unless_refused(&migrator, &format_resume(query, before, after)).await;
+        ended.extend(fetched_rows.is_none().then_some(query));
+        refused.extend(resumed_rows.is_none().then_some(query));
+        if let Some((fetched_rows, resumed_rows)) = fetched_rows.zip(resumed_rows) {
+            assert!(resumed_rows.iter().any(|row| row.replace("|new", "") == fetched_rows[0]), "{query}");
+        }
+    }
+    assert_eq!([ended, refused], [changed, changed]);
+}
+
+#[tokio::test]
+async fn grants_refuse_earlier_times_only_if_the_access_to_the_schema_can_have_changed() {
+    const GRANT: &str = "GRANT USAGE ON SCHEMA site# TO clerk#";
+    const GRANT_ROLE: &str = "GRANT staff# TO clerk#";
+    const SUPERUSER: &str = "ALTER ROLE clerk# SUPERUSER";
+    const UNRELATED: &str = "GRANT USAGE ON SCHEMA site# TO guest#; GRANT USAGE ON SCHEMA other# TO PUBLIC, clerk#";
+    let (cluster, migrator) = start_with_statements(&[]).await;
+    let cases = [
+        ("", UNRELATED, false),
+        (GRANT, UNRELATED, false),
+        (GRANT, GRANT, false),
+        (GRANT_ROLE, GRANT_ROLE, false),
+        (
+            "",
+            "ALTER ROLE clerk# NOSUPERUSER; REVOKE staff# FROM clerk#; REVOKE USAGE ON SCHEMA site# FROM clerk#",
+            false,
+        ),
+        (SUPERUSER, "GRANT staff# TO clerk#; GRANT USAGE ON SCHEMA site# TO PUBLIC", false),
+        (GRANT_ROLE, "GRANT pg_read_all_data TO clerk#; ALTER ROLE clerk# SUPERUSER", false),
+        ("GRANT guest# TO clerk#", "GRANT staff# TO guest#", true),
+        ("GRANT guest# TO clerk#", UNRELATED, true),
+        ("", "GRANT pg_read_all_data TO clerk#", true),
+        ("", "DROP ROLE clerk#; CREATE ROLE clerk# LOGIN SUPERUSER", true),
+        (SUPERUSER, "ALTER ROLE clerk# NOSUPERUSER", true),
+    ];
+    let schema = format!(
+        "CREATE ROLE staff#; CREATE ROLE clerk# LOGIN; CREATE ROLE guest#; CREATE SCHEMA other#;
+        CREATE SCHEMA site#; CREATE TABLE site#.crates# (id int) {RETAINED}; GRANT USAGE ON SCHEMA site# TO staff#;
+        CREATE TABLE crates# (id int) {RETAINED}; GRANT SELECT ON site#.crates#, crates# TO clerk#"
+    );
+    for (index, (setup, ddl, is_changed)) in cases.into_iter().enumerate() {
+        let format_sql = |sql: &str| sql.replace('#', &index.to_string());
+        let before = commit_write(&migrator, &format_sql(&format!("{schema}; {setup}"))).await;
+        let after = commit_write(&migrator, &format_sql(&format!("{ddl}; INSERT INTO crates# VALUES (1)"))).await;
+        let client = connect_with_search_path(&cluster, &format_sql("clerk#"), &format_sql("site#, public")).await;
+        for sql in [format!("SELECT * FROM crates# AS OF {before}"), format_resume("TABLE crates#", before, after)] {
+            assert_eq!(query_unless_refused(&client, &format_sql(&sql)).await.is_none(), is_changed, "{setup}; {ddl}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_privilege_that_removes_the_barrier_of_a_view_ends_no_subscription() {
+    let schema = "CREATE ROLE clerk LOGIN; CREATE TABLE crates (id int, bay int); CREATE TABLE bays (bay int);
+        INSERT INTO bays VALUES (1); CREATE VIEW stored AS SELECT * FROM crates JOIN bays USING (bay);
+        GRANT SELECT ON stored TO clerk";
+    let (cluster, migrator) = start_with_statements(&[schema]).await;
+    let client = connect_with_search_path(&cluster, "clerk", "first, public, spare").await;
+    query_rows(&client, &format_cursor("SELECT id, current_schema() FROM stored WHERE 8 / id > 1")).await;
+    for (ddl, is_changed) in [
+        ("GRANT pg_read_all_data TO clerk", false),
+        ("CREATE SCHEMA spare", false),
+        ("ALTER TABLE crates ADD note text; DROP SCHEMA spare", false),
+        ("CREATE SCHEMA first", true),
+    ] {
+        query_rows(&migrator, &format!("{ddl}; INSERT INTO crates VALUES (2, 1)")).await;
+        assert_eq!(query_unless_refused(&client, "FETCH 1 changes").await.is_none(), is_changed, "{ddl}");
+    }
+}
