@@ -35,8 +35,11 @@ impl Session {
         let ddl = self.transaction.pending_ddl.clone().unwrap_or_else(|| PendingDdl::new(snapshot.catalog.clone()));
         let ddl = self
             .connection
-            .wait_for(ddl.append_statement(source, plan, is_last, &self.frontend.node.control))
-            .await??;
+            .wait_for(ddl.append_statement(source.clone(), plan, is_last, &self.frontend.node.control))
+            .await?
+            .inspect_err(|error| {
+                self.record_failed_statement(&source.parsed, &snapshot.catalog, &source.context, &[], error)
+            })?;
         self.switch_catalog(&snapshot, ddl).await?;
         if is_last {
             self.commit_changes().await?;
@@ -63,11 +66,17 @@ impl Session {
     }
 
     /// Commits `ddl` together with `rows`. The client has seen its effect, so that must still be the same.
-    pub(super) async fn commit_observed_ddl(&mut self, ddl: PendingDdl, rows: Option<CommitRequest>) -> SqlResult<()> {
+    /// `guard` precedes its operations.
+    pub(super) async fn commit_observed_ddl(
+        &mut self,
+        ddl: PendingDdl,
+        rows: Option<CommitRequest>,
+        guard: Option<CatalogOp>,
+    ) -> SqlResult<()> {
         // In a string of statements, the cached answer is the transaction's own snapshot.
         self.timeline.discard_oracle_answer();
         ddl.check_statements(self.ask_oracle().await?.catalog)?;
-        let operations = self.collect_operations(&ddl)?;
+        let operations = Vec::from_iter(guard.into_iter().chain(self.collect_operations(&ddl)?));
         let Some(mut request) = rows else { return self.commit_operations(operations).await? };
         // The coordinator refuses a transaction with rows without a reason.
         let catalog = self.frontend.node.control.get_metadata().catalog.clone();

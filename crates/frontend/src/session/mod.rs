@@ -10,6 +10,7 @@ mod context;
 mod ddl;
 mod execute;
 mod extended;
+mod failed_statements;
 mod leading_reads;
 mod look_ahead;
 mod lost_snapshot;
@@ -229,6 +230,7 @@ impl Session {
         }
         metrics::counter!("tidemark_sql_errors_total", "sqlstate" => error.state.to_string()).increment(1);
         self.connection.output.write_error(Severity::Error, &error);
+        self.transaction.failed_statements.get_mut().record_report(&error);
         self.fail_transaction();
         Ok(())
     }

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
 use tidemark_repr::{Column, Row, ScalarType, SqlError, SqlResult, SqlState};
+use tidemark_sql::BindContext;
 use tidemark_sql::plan::SessionCommand;
 
 use super::Session;
@@ -208,11 +209,25 @@ impl Session {
     /// Returns the plan or the error of `parsed`. The outer error is an interruption.
     async fn compile_statement(
         &mut self,
-        parsed: &Parsed,
+        parsed: &Arc<Parsed>,
         catalog: &Arc<Catalog>,
         parameter_hints: &[Option<ScalarType>],
     ) -> SqlResult<SqlResult<Arc<Compiled>>> {
-        self.run_computation(|session| parsed.compile(catalog, &session.settings.bind_context, parameter_hints)).await
+        self.run_computation(|session| {
+            session.compile_or_record_failure(parsed, catalog, &session.settings.bind_context, parameter_hints)
+        })
+        .await
+    }
+
+    fn compile_or_record_failure(
+        &self,
+        parsed: &Arc<Parsed>,
+        catalog: &Arc<Catalog>,
+        context: &Arc<BindContext>,
+        parameter_hints: &[Option<ScalarType>],
+    ) -> SqlResult<Arc<Compiled>> {
+        let result = parsed.compile(catalog, context, parameter_hints);
+        result.inspect_err(|error| self.record_failed_statement(parsed, catalog, context, parameter_hints, error))
     }
 
     /// Prepares the template `parsed` for `literals`. Returns `None` if the original statement must run instead.
@@ -266,7 +281,9 @@ impl Session {
             Some((hints, _)) => hints.clone(),
             None => original.parameter_types.iter().copied().map(Some).collect(),
         };
-        let compiled = self.connection.run_interruptibly(|| parsed.compile(catalog, context, &hints))??;
+        let compiled = self
+            .connection
+            .run_interruptibly(|| self.compile_or_record_failure(parsed, catalog, context, &hints))??;
         if !prepared.has_variable_columns && !list_column_types(&compiled).eq(list_column_types(original)) {
             return Err(build_changed_plan_error("result type"));
         }

@@ -4,7 +4,9 @@
 //! than 40003 means that nothing was changed.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidemark_catalog::QualifiedName;
 use tidemark_client::ReadSnapshot;
 use tidemark_protocol::write::CommitRequest;
@@ -15,6 +17,7 @@ use tokio::time::Instant;
 
 use super::Session;
 use super::contention::ConflictedBlock;
+use super::failed_statements::FailedStatements;
 use super::pending_ddl::PendingDdl;
 use crate::settings::SettingsSnapshot;
 use crate::threads::move_task;
@@ -57,6 +60,8 @@ pub struct TransactionState {
     pub inputs: BTreeSet<CollectionId>,
     /// The names that the search path has skipped for its statements. `ROLLBACK TO` keeps them, as it keeps the reads.
     pub skipped_names: BTreeSet<QualifiedName>,
+    /// `ROLLBACK TO` keeps these too.
+    pub(super) failed_statements: Mutex<FailedStatements>,
     /// The reads and writes of rows so far.
     pub work: Option<Box<Transaction>>,
     /// Whether a statement has read rows at the snapshot. `ROLLBACK TO` keeps it, because the client has seen the result.
@@ -186,11 +191,17 @@ impl Session {
             self.transaction.is_snapshot_unconfirmed = false;
             self.guard_or_confirm_plan(request.as_mut()).await?;
         }
+        let has_changes = request.as_ref().is_some_and(|request| !request.writes.is_empty())
+            || ddl.as_ref().is_some_and(PendingDdl::has_changes);
+        let guard = if has_changes { self.validate_failed_statements().await? } else { None };
         match (ddl, request) {
             (None, None) => Ok(()),
-            (None, Some(request)) => self.commit_request(request).await,
+            (None, Some(mut request)) => {
+                request.dependencies.operations.extend(guard);
+                self.commit_request(request).await
+            }
             (Some(ddl), None) if is_repeatable => Box::pin(self.commit_repeatable_ddl(ddl)).await,
-            (Some(ddl), request) => Box::pin(self.commit_observed_ddl(ddl, request)).await,
+            (Some(ddl), request) => Box::pin(self.commit_observed_ddl(ddl, request, guard)).await,
         }
     }
 
@@ -249,7 +260,11 @@ impl Session {
         let savepoint = &self.transaction.savepoints[index];
         self.settings.restore_snapshot(savepoint.settings.clone());
         self.portals.close_later_portals(savepoint.opened_portal_count);
-        self.transaction.pending_ddl = savepoint.pending_ddl.clone();
+        if let Some(ddl) = std::mem::replace(&mut self.transaction.pending_ddl, savepoint.pending_ddl.clone())
+            && savepoint.pending_ddl.as_ref().is_none_or(|kept| !Arc::ptr_eq(&kept.catalog, &ddl.catalog))
+        {
+            self.transaction.failed_statements.get_mut().record_discarded_ddl(ddl);
+        }
         self.transaction.has_written = savepoint.has_written;
         self.transaction.is_read_only = savepoint.is_read_only;
         self.transaction.block = Block::Explicit;

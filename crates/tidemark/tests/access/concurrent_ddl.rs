@@ -178,3 +178,53 @@ async fn a_statement_without_rows_depends_on_the_definition_that_it_used() {
         assert_eq!(fetch_result(&client, "COMMIT").await.err().as_deref(), expected, "{statement}; {change}");
     }
 }
+
+#[tokio::test]
+async fn a_statement_that_failed_in_a_savepoint_must_have_its_error_at_the_commit() {
+    let cluster = TestCluster::start_small();
+    let (client, operator) = (cluster.connect(0).await, cluster.connect(0).await);
+    query_rows(&operator, "CREATE TABLE audit (id int)").await;
+    let (add_column, drop_table) = ("ALTER TABLE events ADD note text", "DROP TABLE events");
+    let (insert, create) = ("INSERT INTO audit VALUES (1)", "CREATE TABLE reports (id int)");
+    let (read_column, create_drafts) = ("SELECT note FROM events WHERE id = 1", "CREATE TABLE drafts (id int)");
+    let fill_table = "CREATE TABLE reports (id int); INSERT INTO reports VALUES (1)";
+    let mut insert_count = 0;
+    for (earlier, statement, later, concurrent_ddl, has_conflict) in [
+        ("", read_column, insert, add_column, true),
+        (insert, read_column, "", drop_table, true),
+        ("", read_column, create, add_column, true),
+        (fill_table, "SELECT note FROM events, reports", "", add_column, true),
+        ("", "INSERT INTO drafts VALUES (1)", insert, create_drafts, true),
+        ("", "CREATE TABLE events (id int)", insert, drop_table, true),
+        ("", read_column, insert, "SELECT 1", false),
+        ("", read_column, insert, create_drafts, false),
+        ("", read_column, create, "ALTER TABLE events ADD weight int", false),
+        (fill_table, "SELECT note FROM reports", "", add_column, false),
+        ("", "CREATE TABLE events (id int)", insert, add_column, false),
+        ("", read_column, "TABLE audit", add_column, false),
+    ] {
+        let schema = "DROP TABLE IF EXISTS events, reports, drafts; CREATE TABLE events (id int PRIMARY KEY)";
+        query_rows(&operator, schema).await;
+        query_rows(&client, &format!("BEGIN; {earlier}; SAVEPOINT attempt")).await;
+        assert!(fetch_result(&client, statement).await.is_err_and(|state| state.starts_with("42")), "{statement}");
+        query_rows(&client, &format!("ROLLBACK TO attempt; {later}")).await;
+        query_rows(&operator, concurrent_ddl).await;
+        let state = fetch_result(&client, "COMMIT").await.err();
+        assert_eq!(state.as_deref(), has_conflict.then_some("40001"), "{statement}; {later}; {concurrent_ddl}");
+        insert_count += usize::from(later == insert && !has_conflict);
+        assert_eq!(query_rows(&operator, "TABLE audit").await.len(), insert_count);
+    }
+}
+
+#[tokio::test]
+async fn ddl_that_was_rolled_back_to_a_savepoint_must_still_succeed_at_the_commit() {
+    let cluster = TestCluster::start_small();
+    let (client, operator) = (cluster.connect(0).await, cluster.connect(0).await);
+    query_rows(&operator, "CREATE TABLE audit (id int)").await;
+    for (created_table, expected) in [("reports", None), ("drafts", Some("40001"))] {
+        query_rows(&client, "BEGIN; SAVEPOINT attempt; CREATE TABLE drafts (id int); ROLLBACK TO attempt").await;
+        query_rows(&client, "INSERT INTO audit VALUES (1)").await;
+        query_rows(&operator, &format!("CREATE TABLE {created_table} (id int)")).await;
+        assert_eq!(fetch_result(&client, "COMMIT").await.err().as_deref(), expected);
+    }
+}
