@@ -49,11 +49,17 @@ async fn a_view_past_the_total_limit_stops_while_the_others_serve() {
     query_rows(&client, "DELETE FROM pages WHERE id >= 1300").await;
     wait_for_row_count(&client, "large", 300).await;
     wait_for_row_count(&client, "late", 300).await;
-    // The bytes that were free at its build do not limit a view afterwards.
+    // A view can use the bytes of dropped ones.
     query_rows(&client, "DROP MATERIALIZED VIEW small, medium, late").await;
     query_rows(&client, "DELETE FROM pages").await;
     query_rows(&client, "INSERT INTO pages SELECT generate_series(1000, 2099)").await;
     assert_eq!(query_integer(&client, "SELECT count(*) FROM large").await, 1100);
+    query_rows(&client, "DELETE FROM pages").await;
+    wait_for_row_count(&client, "large", 0).await;
+    // The grant of its build, at most twice the total limit, does not limit a later step. It would fail this one of 62 MB
+    // with the error of a single evaluation, which does not name the total limit.
+    query_rows(&client, "INSERT INTO pages SELECT generate_series(3000, 6099)").await;
+    wait_until_stopped(&client, "large").await;
 }
 
 #[tokio::test]
