@@ -18,7 +18,10 @@ every limit and window that had both a join and an added column somewhere below 
 **Rejected.** Requiring only that the preceding columns determine the following ones: a join makes `1.0` and `1.00` equal, and a subscriber tells them apart.
 The optimizer's `find_unique_key` knows one key for each operator, and none of the right input of a join.
 
-**Cost.** One more pass over the plan for each subscriber and migration. A limit over a join whose ties do reach an added column still gives 72000, as
-`docs/subscribe.md` says and the test of W72 expects, even where that column follows the primary key of its table.
+**Cost.** One more pass over the plan for each subscriber and migration.
+
+**What stays open.** A limit or window over a join still gives 72000 if its ties reach an added column, even where that column follows the primary key of its table and so
+decides nothing, as in `SELECT * FROM customers JOIN orders USING (cid) ORDER BY weight LIMIT 3`. Treating the columns that a preceding key determines as tied would admit it.
+That was not tried, because the test of W72 expects 72000 for this form. The script is `add_column_ends_limit_over_join.py`.
 
 **Test.** `an_added_column_that_splits_no_group_and_breaks_no_tie_ends_no_subscription` (view_consistency).

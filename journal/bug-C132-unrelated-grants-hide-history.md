@@ -12,7 +12,10 @@ that changed nothing, and counted grants that the role did not need.
 that bounds the time: `SUPERUSER`, a grant to `PUBLIC`, or a chain of memberships that ends at a grant, the owner or a predefined role. The access cannot have
 changed while that reason held.
 
-**Cost.** Two more bounded maps in the catalog. Only the last time of each grant is known. So a role that may not search the earlier of the two schemas
-is still refused the times before any change of its memberships, one of which can have given it that access.
+**Cost.** Two more bounded maps in the catalog.
+
+**What stays open.** Only the last time of each grant is known. So a role that may not search the earlier of the two schemas
+is still refused the times before any change of its memberships, one of which can have given it that access. Excluding that needs the former memberships of every role, which was not tried.
+The script is `unrelated_membership_hides_history.py`.
 
 **Test.** `grants_refuse_earlier_times_only_if_the_access_to_the_schema_can_have_changed` (view_consistency).

@@ -24,3 +24,8 @@ Equal plans that the optimizer writes differently would give a needless 72000; n
 
 **Test.** `added_columns_end_only_the_subscriptions_whose_rows_they_can_change` (view_consistency). `a_wildcard_has_the_columns_of_its_timestamp` had expected
 the earlier plan of a natural join to pass the migration, and now expects 72000.
+
+**A third case** was found by the fixer of C130, who compared the rows of a running subscription with those of its resume. In a table without a key, two rows that
+differ only in the added column get different values of `lead` or `row_number`. A limit or a window above that broke their tie by the added column, so
+`SELECT *, lead(x) OVER () FROM t ORDER BY y LIMIT 1` resumed on another row. Such a window now counts like a join. The test of C130 covers it.
+That also ends some subscriptions to a table without a key whose rows would stay, such as `*` with two `row_number()` windows.

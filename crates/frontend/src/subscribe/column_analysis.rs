@@ -213,8 +213,15 @@ impl<'a> ColumnAnalysis<'a> {
             RelationExpr::Window { partition_key, order, peer_order, functions, .. } => {
                 if functions.iter().any(WindowExpr::follows_peer_order) {
                     self.has_changed_ties |= rows.has_changed_ties(partition_key, order.iter().chain(&*peer_order));
+                    // Rows that differ only in an added column can get different results.
+                    rows.combines_rows = true;
                 }
-                functions.iter().for_each(|call| rows.append_column(rows.reads_added_column(call.list_scalars())));
+                for (index, function) in functions.iter().enumerate() {
+                    rows.append_column(rows.reads_added_column(function.list_scalars()));
+                    if matches!(function, WindowExpr::RowNumber | WindowExpr::Position) {
+                        rows.add_unique_key(partition_key.iter().copied().chain([input_arity + index]));
+                    }
+                }
             }
             // The other operators only select rows.
             _ => {}

@@ -191,6 +191,8 @@ async fn an_added_column_that_splits_no_group_and_breaks_no_tie_ends_no_subscrip
         "SELECT * FROM crates LEFT JOIN bays USING (bay) ORDER BY weight LIMIT 2",
         "SELECT DISTINCT ON (bay) * FROM bays JOIN crates USING (bay) ORDER BY bay, weight",
         "SELECT *, sum(weight) OVER (PARTITION BY bay), rank() OVER (ORDER BY width) FROM lanes JOIN crates USING (bay)",
+        "SELECT *, lead(weight) OVER () FROM crates ORDER BY bay LIMIT 1",
+        "SELECT * FROM (SELECT *, row_number() OVER (ORDER BY width) n FROM lanes ORDER BY n LIMIT 1) l, crates",
         "SELECT *, row_number() OVER (PARTITION BY zone ORDER BY id) FROM bays JOIN crates USING (bay)",
     ];
     let changed = [
@@ -203,6 +205,9 @@ async fn an_added_column_that_splits_no_group_and_breaks_no_tie_ends_no_subscrip
         "SELECT *, sum(weight) OVER (ORDER BY width ROWS 1 PRECEDING) FROM lanes JOIN crates USING (bay)",
         "SELECT *, array_agg(weight) OVER (PARTITION BY bay) FROM lanes JOIN crates USING (bay)",
         "SELECT count(*) FROM (SELECT * FROM lanes, crates) joined (a, b, c) GROUP BY a, c",
+        "SELECT * FROM (SELECT *, lead(width) OVER () FROM lanes ORDER BY bay LIMIT 1) l, crates",
+        "SELECT * FROM (SELECT *, row_number() OVER (ORDER BY bay) FROM
+            (SELECT *, lead(bay) OVER (ORDER BY width) FROM lanes) l) numbered, crates",
         "SELECT b.*, to_jsonb(b), count(*) FROM bays b JOIN crates USING (bay) GROUP BY b.bay",
     ];
     let mut subscribers = Vec::new();
