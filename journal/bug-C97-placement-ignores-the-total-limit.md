@@ -18,3 +18,6 @@ size, a view that fits nowhere would empty its worker.
 **Cost.** `Report::Loads` has two new fields. A view that fits nowhere is built once more on each worker with more free memory.
 
 **Tests.** `coordinator/src/tests/worker_memory.rs`, and `a_stopped_view_moves_to_a_worker_with_free_memory` in `resource_limits`.
+
+**A tester of the fix** found that a worker without memory stayed the least loaded, and so was the only target of rebalancing. The worker with the most free memory is
+now tried next. Trying all would cost the square of the worker count in every round.

@@ -26,3 +26,7 @@ their encoded size until it ends. The snapshots of inputs, replays and serving c
 
 **Tests.** `a_view_past_the_total_limit_stops_while_the_others_serve` and `the_limit_is_the_least_of_the_machine_and_all_enclosing_cgroups`, which has no
 real cgroup. For tables, `a_full_ingest_worker_refuses_insertions_and_accepts_deletions`. A worker with less memory than its peers is an expected failure in `tests/known_issues`: `tables_exceed_worker_memory.py`.
+
+**A tester of the limit for tables** found that a restore failed under its source's limit, because a fast load doubles its rows as recent history. It now waits up to two
+minutes for each refused commit (`a_commit_waits_a_bounded_time_for_a_worker_without_memory`). Deletions keep their rows as history too, and are never delayed: at a
+limit of 375 MiB, small ones peaked at 431 MiB. That is open, and concerns small workers.

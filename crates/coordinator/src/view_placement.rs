@@ -362,9 +362,14 @@ impl Placer<'_> {
     fn find_balancing_move(&self, ranges: &[&Range], workers: &[NodeId]) -> Option<(usize, NodeId, NodeId)> {
         let mut workers = workers.to_vec();
         workers.sort_by_key(|node| self.get_load(*node));
-        let (&target, sources) = workers.split_first()?;
-        let mut sources = sources.iter().rev().filter(|source| self.is_uneven(**source, target));
-        sources.find_map(|&source| Some((self.choose_range(ranges, source, target)?, source, target)))
+        // The least loaded worker may have no memory for any range.
+        let most_free_index = (0..workers.len()).min_by_key(|index| Reverse(self.free_bytes.get(&workers[*index])))?;
+        let lacks_memory = ranges.iter().any(|range| self.lacks_memory(range, workers[0], MOVE_HEADROOM_FACTOR));
+        std::iter::once(0).chain(lacks_memory.then_some(most_free_index)).find_map(|index| {
+            let (&target, sources) = workers[index..].split_first()?;
+            let mut sources = sources.iter().rev().filter(|source| self.is_uneven(**source, target));
+            sources.find_map(|&source| Some((self.choose_range(ranges, source, target)?, source, target)))
+        })
     }
 
     fn is_uneven(&self, source: NodeId, target: NodeId) -> bool {

@@ -74,3 +74,12 @@ fn rebalancing_moves_no_view_to_a_worker_without_memory_for_it() {
     assert_eq!(harness.settle_placement(&[(workers[0], 8 << 28), (small_worker, 1 << 27)], &[1 << 28; 4]), 0);
     assert_eq!(harness.count_replicas([workers[0], small_worker]), [4, 0]);
 }
+
+#[test]
+fn a_worker_without_memory_does_not_block_the_moves_to_another() {
+    let (mut harness, workers) = start_with_views(1, &["a", "b", "c", "d"]);
+    let [small_worker, large_worker] = ["small", "large"].map(|name| harness.register_node(name, Role::Compute));
+    let limits = [(workers[0], 8 << 28), (small_worker, 1 << 27), (large_worker, 8 << 28)];
+    assert_eq!(harness.settle_placement(&limits, &[1 << 28; 4]), 0);
+    assert!(matches!(harness.count_replicas([small_worker, large_worker]), [0, 1..=2]));
+}

@@ -6,15 +6,17 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_catalog::metadata::Role;
 use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp, Item, ItemKind, RestoreStep};
 use tidemark_client::{ClusterView, ControlClient, HistoryClient, WriteClient};
 use tidemark_protocol::write::{CommitError, CommitRequest, PartitionWrites};
-use tidemark_repr::{PartitionId, RowBatch, Timestamp};
+use tidemark_repr::{PartitionId, RowBatch, SqlState, Timestamp};
 use tidemark_runtime::{Frame, Network};
+use tidemark_timeline::Backoff;
 
 use super::commit_window::CommitWindow;
 use super::format::{self, CATALOG_FILE, Manifest, RecordReader};
@@ -26,6 +28,8 @@ const CONCURRENT_PARTITION_COUNT: usize = 8;
 const CONCURRENT_COMMIT_COUNT: usize = 4;
 /// Upserts are idempotent, so a commit with an unknown outcome is repeated.
 const MAX_COMMIT_ATTEMPTS: usize = 3;
+/// A worker's memory includes the recent changes of the load until they expire. The attempts take about two minutes in all.
+const MEMORY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(120));
 /// A catalog change ends once its items have this size, which keeps it far below the limit of one change.
 const ITEM_BATCH_BYTES: usize = 1 << 20;
 
@@ -190,15 +194,24 @@ async fn load_partition(
         let dependencies =
             CatalogDependencies { relations: vec![partition.collection], is_restore: true, ..Default::default() };
         let request = CommitRequest { writes: vec![rows], dependencies, ..CommitRequest::default() };
-        for attempt in 1.. {
-            match window.run_commit(writes.commit(request.clone())).await {
-                Err(error @ CommitError::Unknown(_)) => ensure!(attempt < MAX_COMMIT_ATTEMPTS, error),
-                result => return Ok(result.map(drop)?),
-            }
-        }
-        Ok(())
+        Ok(commit_with_retries(async || window.run_commit(writes.commit(request.clone())).await.map(drop)).await?)
     });
     commits.await
+}
+
+async fn commit_with_retries(mut commit: impl AsyncFnMut() -> Result<(), CommitError>) -> Result<(), CommitError> {
+    let (mut attempt, mut backoff) = (1, MEMORY_BACKOFF);
+    loop {
+        match commit().await {
+            Err(CommitError::Unknown(_)) if attempt < MAX_COMMIT_ATTEMPTS => attempt += 1,
+            Err(CommitError::Refused(error))
+                if error.state == SqlState::OUT_OF_MEMORY && backoff.get_delay() < backoff.get_max_delay() =>
+            {
+                tokio::time::sleep(backoff.record_failure()).await
+            }
+            result => return result,
+        }
+    }
 }
 
 fn report_clusters_without_workers(control: &ControlClient, catalog: &Catalog) {
@@ -211,6 +224,23 @@ fn report_clusters_without_workers(control: &ControlClient, catalog: &Catalog) {
                     "cluster {name} has no worker; its views share all compute workers until one has --cluster {name}"
                 ),
             );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_commit_waits_a_bounded_time_for_a_worker_without_memory() {
+        for (refusal_seconds, expects_commit) in [(70, true), (600, false)] {
+            let started_at = tokio::time::Instant::now();
+            let commit = async || match started_at.elapsed().as_secs() < refusal_seconds {
+                true => Err(CommitError::Refused(tidemark_repr::SqlError::new(SqlState::OUT_OF_MEMORY, "full"))),
+                false => Ok(()),
+            };
+            assert_eq!(commit_with_retries(commit).await.is_ok(), expects_commit);
         }
     }
 }
