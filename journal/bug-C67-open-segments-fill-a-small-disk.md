@@ -12,4 +12,6 @@
 
 **Tests.** `the_open_segments_of_many_logs_do_not_fill_a_small_disk` in `resource_limits`, and the simulator's seeds with that disk.
 
-**Limit.** With 17 logs on 3 MiB beyond the reserve, that test's writes of 200 KB still stall. It uses 5 logs.
+**Many logs.** With 17 logs on 3 MiB beyond the reserve, that test's writes still stalled for good, and I first reduced it to 5 logs. The number of logs was
+sampled only every 500 ms, so logs that opened together each padded a segment as if it were alone. Each log now counts before its first write, and the test has 17 again.
+Its writes still pause for some seconds.

@@ -29,6 +29,9 @@ The rule also refused the snapshots that let expired changes leave the disk, and
 
 **Fix.** `history/space.rs` keeps the quarter for spills. Retained changes may take three quarters, and their snapshots seven eighths. A merge that does not fit is skipped.
 
+**Wrong guess.** That this holds for views. A tester's retained join took 80 of 120 MiB for 100 small updates, and stopped the writes to another table. One view's
+archive therefore still stops at a quarter, unless it copies what a peer has. Its snapshots are exempt.
+
 **Cost.** With less than 256 MiB free, archives can leave the logs an eighth of their spare space. History that does not fit even then still waits for space.
 
-**Tests.** `an_archive_may_take_half_of_a_small_disk` in `resource_limits`, and simulator seed 9, which has the cluster and the faults of seed 415.
+**Tests.** `an_archive_may_take_half_of_a_small_disk` and `the_archive_of_a_view_leaves_a_small_disk_to_the_tables` in `resource_limits`, and simulator seed 9, which has the cluster and the faults of seed 415.

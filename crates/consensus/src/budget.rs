@@ -43,7 +43,7 @@ pub async fn enforce_budgets(replicas: Replicas, disk_space: Arc<DiskSpace>) {
             index.release_capacity();
         }
         let usages: Vec<_> = replicas.iter().map(|replica| measure_usage(replica)).collect();
-        disk_space.record_logs(usages.len(), usages.iter().map(|usage| usage.snapshot_bytes).max().unwrap_or(0));
+        disk_space.record_largest_snapshot(usages.iter().map(|usage| usage.snapshot_bytes).max().unwrap_or(0));
         let requested = choose_snapshots(&usages, first.wal.measure_spare_bytes().await);
         for (index, replica) in replicas.iter().enumerate() {
             replica.is_snapshot_requested.store(requested.contains(&index), Ordering::Relaxed);

@@ -20,8 +20,16 @@ pub struct DiskSpace {
 }
 
 impl DiskSpace {
-    pub fn record_logs(&self, log_count: usize, largest_snapshot_bytes: u64) {
-        self.log_count.store(log_count as u64, Ordering::Relaxed);
+    /// Must precede the first write of the log, because the padding of an idle log is never freed.
+    pub fn add_log(&self) {
+        self.log_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn remove_log(&self) {
+        self.log_count.fetch_sub(1, Ordering::Relaxed);
+    }
+
+    pub fn record_largest_snapshot(&self, largest_snapshot_bytes: u64) {
         self.largest_snapshot_bytes.store(largest_snapshot_bytes, Ordering::Relaxed);
     }
 

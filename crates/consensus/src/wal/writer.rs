@@ -55,9 +55,16 @@ pub struct Writer {
     buffer: Vec<u8>,
 }
 
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.wal.config.disk_space.remove_log();
+    }
+}
+
 impl Writer {
     pub fn new(wal: Arc<Wal>, SyncMark { sequence, length }: SyncMark) -> Self {
         let vote = wal.lock_index().vote;
+        wal.config.disk_space.add_log();
         Self {
             wal,
             output: None,

@@ -40,20 +40,29 @@ pub(super) fn build_status(host: &HostState, archive: PartitionId, is_complete: 
     }
 }
 
-/// Runs until it is dropped.
+/// Runs until it is dropped. `is_new` says that the archive began while this worker had the complete history of its log.
 pub(super) async fn follow_archive(
     host: Arc<HostState>,
     archive: PartitionId,
     slots: Arc<Semaphore>,
     completeness: Arc<Completeness>,
+    is_new: bool,
 ) {
     // Until then, the replicas may compact what follows a snapshot that is being copied.
     let mut compactions = host.cluster.compaction.clone();
     drop(compactions.wait_for(|holds| holds.find_hold(HoldKind::Retention, archive.collection).is_some()).await);
     let is_table = host.cluster.get_metadata().get_log(archive).is_some();
     let copier = ArchiveCopier::new(host.history_client.clone(), host.history.clone(), archive);
-    let mut archiver =
-        Archiver { host, archive, copier, slots, completeness, next_comparison_at: Instant::now(), outage: None };
+    let mut archiver = Archiver {
+        host,
+        archive,
+        copier,
+        slots,
+        completeness,
+        next_comparison_at: Instant::now(),
+        outage: None,
+        is_new,
+    };
     let mut interval = COPY_INTERVAL;
     loop {
         let was_full = archiver.host.history.lacks_space(0, FilePurpose::RetainedChanges);
@@ -104,6 +113,7 @@ struct Archiver {
     copier: ArchiveCopier,
     slots: Arc<Semaphore>,
     completeness: Arc<Completeness>,
+    is_new: bool,
     next_comparison_at: Instant,
     /// The peers that were down at the last comparison, and the upper at the first comparison that found them so.
     outage: Option<(Vec<NodeId>, Timestamp)>,
@@ -127,6 +137,10 @@ impl Archiver {
         let last_timestamp = self.copier.get_upper().checked_sub(1).unwrap_or(Timestamp::MAX);
         let result = self.copier.copy_missing_times(last_timestamp.min(self.copier.get_required_since())..upper).await;
         let files = host.history.get_files(archive);
+        // All copies were equal, namely empty, when the archive began.
+        if self.is_new && files.lost_file_count == 0 && files.compared_upper.is_none() {
+            host.history.record_full_comparison(archive, &files, 0);
+        }
         let times = self.copier.get_required_since().max(files.truncated_since)..upper;
         let own_intervals = files.list_intervals();
         // A copy without a gap lacks no time of the peers that are down, however many they are.

@@ -119,8 +119,7 @@ impl ArchiveCopier {
                     let result = self.copy_span(source, span, gap_upper, &mut position).await;
                     *if next_since.is_some() { &mut self.last_backfill } else { &mut self.last_copy } = position;
                     self.failed_nodes.retain(|node| result.is_err() && *node != source.node);
-                    self.failed_nodes
-                        .extend(result.as_ref().is_err_and(|error| error.is::<Refusal>()).then_some(source.node));
+                    self.failed_nodes.extend(result.is_err().then_some(source.node));
                     result?
                 }
                 (None, Some(since)) => since,
@@ -201,6 +200,9 @@ impl ArchiveCopier {
             self.copy_snapshot(source, since).await?;
         }
         *position = Some((source, since));
+        if is_view && span.is_live && !self.is_backup {
+            self.directory.check_view_share(self.archive)?;
+        }
         let changes = fetch_file_changes(&self.client, source, since, upper).await?;
         let last_timestamp = changes.upper - 1;
         if last_timestamp > since {

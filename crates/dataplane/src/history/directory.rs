@@ -118,13 +118,37 @@ impl HistoryDirectory {
 
     /// Returns the free bytes that logs need, if a file that grows by `added_bytes` to `file_bytes` would leave fewer.
     fn find_exceeded_reserve(&self, file_bytes: u64, added_bytes: u64, purpose: FilePurpose) -> Option<u64> {
+        let count_bytes =
+            || file_bytes + self.state.lock().partitions.values().map(|files| files.count_bytes()).sum::<u64>();
+        self.find_exceeded_share(count_bytes, added_bytes, purpose)
+    }
+
+    /// Fails if `archive` alone has the share of spills. It must then get no time that the other copies lack: the logs keep
+    /// only the changes of a view's inputs instead, which can be far smaller.
+    pub(super) fn check_view_share(&self, archive: PartitionId) -> io::Result<()> {
+        let reserve = self.find_exceeded_share(|| self.get_files(archive).count_bytes(), 0, FilePurpose::Spill);
+        reserve.map_or(Ok(()), |reserve_bytes| {
+            Err(io::Error::new(io::ErrorKind::StorageFull, self.describe_reserve(reserve_bytes)))
+        })
+    }
+
+    fn describe_reserve(&self, reserve_bytes: u64) -> String {
+        format!("the disk of {} has less than the {reserve_bytes} free bytes that logs need", self.path.display())
+    }
+
+    /// Like [`Self::find_exceeded_reserve`], for the files that `count_bytes` measures.
+    fn find_exceeded_share(
+        &self,
+        count_bytes: impl FnOnce() -> u64,
+        added_bytes: u64,
+        purpose: FilePurpose,
+    ) -> Option<u64> {
         let remaining_bytes = fs::measure_free_bytes(&self.path)?.saturating_sub(added_bytes);
         let add_checkpoints = |byte_count: u64| byte_count.saturating_add(self.reserve_bytes.load(Ordering::Relaxed));
         if remaining_bytes >= add_checkpoints(compute_max_segment_reserve_bytes(self.quota_bytes)) {
             return None;
         }
-        let stored_bytes: u64 = self.state.lock().partitions.values().map(|files| files.count_bytes()).sum();
-        let segment_bytes = purpose.compute_segment_reserve_bytes(stored_bytes + file_bytes, self.quota_bytes);
+        let segment_bytes = purpose.compute_segment_reserve_bytes(count_bytes(), self.quota_bytes);
         Some(add_checkpoints(segment_bytes)).filter(|reserve| remaining_bytes < *reserve)
     }
 
@@ -139,7 +163,7 @@ impl HistoryDirectory {
         let cause = if file_bytes > self.quota_bytes / if is_unconsolidated { 1 } else { 2 } {
             format!("one file exceeds half of --history-quota-bytes={}", self.quota_bytes)
         } else if let Some(reserve_bytes) = self.find_exceeded_reserve(file_bytes, added_bytes, purpose) {
-            format!("the disk of {} has less than the {reserve_bytes} free bytes that logs need", self.path.display())
+            self.describe_reserve(reserve_bytes)
         } else {
             return Ok(());
         };

@@ -10,7 +10,7 @@ const MAX_SEGMENT_RESERVE_BYTES: u64 = 256 << 20;
 pub(crate) enum FilePurpose {
     /// It may take a quarter, because its holds can be revoked.
     Spill,
-    /// Changes that retained history depends on may take three quarters. Refusing them saves no space: the checkpoints of
+    /// Changes that retained history depends on may take three quarters. Refusing a table's saves no space: the checkpoints of
     /// logs then keep them, and a log needs room for two of those.
     RetainedChanges,
     /// A snapshot of an archive, or a file of a backup, may take seven eighths. Expired changes leave the disk only after

@@ -78,10 +78,17 @@ impl Supervisor {
         for archive in metadata.catalog.list_archives().filter(is_local) {
             self.archives.entry(archive).or_insert_with(|| {
                 let mut copy = RunningCopy::default();
-                if self.complete_logs.contains(&metadata.get_archive_log(archive)) {
+                let is_new = self.complete_logs.contains(&metadata.get_archive_log(archive));
+                if is_new {
                     copy.completeness.record_full_coverage(host, archive);
                 }
-                copy.task.spawn(follow_archive(host.clone(), archive, self.slots.clone(), copy.completeness.clone()));
+                copy.task.spawn(follow_archive(
+                    host.clone(),
+                    archive,
+                    self.slots.clone(),
+                    copy.completeness.clone(),
+                    is_new,
+                ));
                 copy
             });
         }

@@ -166,3 +166,28 @@ async fn wait_until_applied(cluster: &TestCluster, client: &Client) {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_gap_in_an_archive_that_began_during_an_outage_needs_no_third_worker() {
+    let flags = ["--set=compute.view-memory-limit-bytes=2000000", "--set=compute.rebuild-lookback=100ms"];
+    let (cluster, client) = start_cluster(3, &flags).await;
+    let schema = "CREATE TABLE notes (id int PRIMARY KEY, body text);
+        INSERT INTO notes SELECT id, rpad(id::text, 2000, 'x') FROM generate_series(1, 2000) id";
+    query_rows(&client, schema).await;
+    cluster.get_node("ingest-1").send_signal(libc::SIGSTOP);
+    wait_for_status(&client, "ingest-1", "down").await;
+    for name in ["ingest-0", "ingest-2"] {
+        replacements::wait_until_ready(&cluster, name).await;
+    }
+    let query = "SELECT count(DISTINCT body) FROM notes";
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW bodies WITH (RETAIN HISTORY FOR '1h') AS {query}")).await;
+    query_rows(&client, "DELETE FROM notes WHERE id > 3").await;
+    wait_until_archived(&client, "bodies", 0, 2).await;
+    let mut reads = RecordedReads::new(&["SELECT * FROM bodies"]);
+    reads.record_results(&client).await;
+    let directory = tempfile::tempdir().unwrap();
+    let output = cluster.run_tool(&["backup", directory.path().to_str().unwrap()]);
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+    drop(cluster);
+    assert_restored(directory.path(), &reads).await;
+}

@@ -7,7 +7,7 @@ use crate::*;
 
 const SPILL_FLAGS: [&str; 2] = ["--set=ingest.history-budget-bytes=200000", "--set=ingest.checkpoint-bytes=200000"];
 
-async fn wait_until_ready(cluster: &TestCluster, node: &str) {
+pub async fn wait_until_ready(cluster: &TestCluster, node: &str) {
     HttpClient::new(&cluster.get_node(node).http_address).wait_for_response("/readyz", 200, "").await;
 }
 

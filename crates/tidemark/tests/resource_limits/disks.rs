@@ -151,15 +151,43 @@ async fn an_archive_may_take_half_of_a_small_disk() {
     if !enter_mount_namespace() {
         return;
     }
-    let flags = ["--ingest-workers=1", "--set=ingest.history-quota-bytes=1000000000"];
+    let flags = ["--ingest-workers=3", "--set=ingest.history-quota-bytes=1000000000"];
     let (_cluster, client, mount_point) = start_with_mount("ingest-0", 40, &flags).await;
     let query = "SELECT repeat(body, 1000000) FROM pages";
     query_rows(&client, &format!("CREATE MATERIALIZED VIEW wide WITH (RETAIN HISTORY FOR '1h') AS {query}")).await;
     for version in 0..10 {
         replace_row(&client, &format!("'{version}'")).await;
     }
-    crate::common::wait_until_rows(&client, "SELECT file_bytes >= 19000000 FROM tidemark.archives", &["t"]).await;
+    crate::common::wait_until_rows(
+        &client,
+        "SELECT file_bytes >= 19000000 FROM tidemark.archives WHERE node = 'ingest-0'",
+        &["t"],
+    )
+    .await;
     replace_row(&client, "''").await;
+    unmount_disk(&mount_point);
+}
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
+async fn the_archive_of_a_view_leaves_a_small_disk_to_the_tables() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let flags = ["--ingest-workers=1", "--set=ingest.history-quota-bytes=1000000000"];
+    let (cluster, client, mount_point) = start_with_mount("ingest-0", 80, &flags).await;
+    let query = "SELECT repeat(body, 500000) FROM pages";
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW wide WITH (RETAIN HISTORY FOR '1h') AS {query}")).await;
+    for version in 10..45 {
+        replace_row(&client, &format!("'{version}'")).await;
+    }
+    wait_until(async || {
+        let failure_count = cluster.get_node("ingest-0").fetch_metric("tidemark_history_write_failures_total").await;
+        (failure_count > 0.0).then_some(()).ok_or("the archive still grows".into())
+    })
+    .await;
+    let free_bytes = tidemark_runtime::fs::measure_free_bytes(&mount_point).unwrap();
+    assert!(free_bytes > 40 << 20, "{free_bytes} bytes are free");
     unmount_disk(&mount_point);
 }
 
@@ -170,7 +198,8 @@ async fn the_open_segments_of_many_logs_do_not_fill_a_small_disk() {
         return;
     }
     let (_cluster, client, mount_point) = start_with_small_disk(11, &["--ingest-workers=1"]).await;
-    query_rows(&client, "CREATE TABLE notes (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 4").await;
+    query_rows(&client, "CREATE TABLE notes (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 16")
+        .await;
     let sql = "INSERT INTO notes SELECT id, repeat('x', 1000) FROM generate_series(1, 200) id
         ON CONFLICT (id) DO UPDATE SET body = excluded.body";
     for _ in 0..30 {
