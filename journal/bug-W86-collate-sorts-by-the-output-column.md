@@ -9,7 +9,9 @@ ON` lost a row.
 
 **Fix.** A name with `COLLATE` in `ORDER BY` or `DISTINCT ON` is a node of its own, which is bound as an expression.
 
-**Cost.** As in PostgreSQL, an alias with `COLLATE` gives 42703. A stored view falls back to the output column if the input column is
-missing or not sortable, so that it stays valid.
+**Cost.** As in PostgreSQL, an alias with `COLLATE` gives 42703.
 
-**Test.** `a_collated_sort_key_is_an_input_column` (relational).
+**Stored views.** The first fix took the output column if the input column was missing or not sortable. That missed a `DISTINCT ON` and
+an `ORDER BY` of which only one has the clause. A stored query that is invalid is now parsed again with the earlier rule, as for W88.
+
+**Test.** `a_collated_sort_key_is_an_input_column` (relational), `a_stored_view_sorts_by_a_collated_output_column` (statements).

@@ -18,4 +18,5 @@ of such an equality is now a column of the domain.
 **Cost.** Such a subquery does the view's work above the volatile call for each outer row. A second reference to such a `WITH` query gives
 the documented 0A000, except in a stored view, which keeps its earlier result.
 
-**Test.** `a_correlated_subquery_evaluates_a_volatile_view_for_each_row` (relational).
+**Test.** `a_correlated_subquery_evaluates_a_volatile_view_for_each_row` (relational),
+`a_stored_view_reads_a_correlated_volatile_with_query_twice` (statements).

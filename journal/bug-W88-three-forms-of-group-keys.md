@@ -15,6 +15,10 @@ NULL in a total; those queries are bound as before. An explicit `ROW` is one key
 **Remaining difference.** With grouping sets, a correlated subquery key matches a whole item of the select list or of `ORDER BY`, and an
 argument of `GROUPING`. Elsewhere it gives 42803 if it reads an ungrouped column. PostgreSQL 15 takes that column from an arbitrary row of the group.
 
-**Cost.** As in PostgreSQL, `SELECT a ... GROUP BY ROW(a, b)` gives 42803. A stored view may still do that, except with grouping sets.
+**Cost.** As in PostgreSQL, `SELECT a ... GROUP BY ROW(a, b)` gives 42803.
 
-**Test.** `parameters_subqueries_and_rows_are_group_keys` (relational).
+**Stored views.** The first fix added the fields to the keys of a stored view, which works only for one grouping set. Its author saw by
+reading that a view with `ROLLUP (ROW(a, b))` that selects `a` would fail. Now a stored query that is invalid is parsed again with the
+earlier rule, so it keeps its result. Such a view is bound twice.
+
+**Test.** `parameters_subqueries_and_rows_are_group_keys` (relational), `a_stored_view_reads_the_fields_of_a_row_key` (statements).

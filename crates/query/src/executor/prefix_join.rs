@@ -5,6 +5,7 @@
 //! [`PREFIX_TOO_SHORT`] if that gives too few rows and the collection has more.
 //!
 //! A `LIMIT` without `ORDER BY` over a join with a recursion works likewise, and so ends an endless recursion.
+//! That limit can also be a `TopK` of the plan, as it is below a select list that can fail.
 
 use tidemark_expr::{
     AggregateExpr, AggregateKind, ColumnOrder, Comparison, Finishing, Function, JoinKind, LocalId, RelationExpr,
@@ -40,26 +41,56 @@ pub(crate) struct PrefixJoin {
     row_count: ScalarExpr,
     /// Whether the optimizer had chosen another input as the first.
     pub is_reordered: bool,
+    /// If the limit is a `TopK`, the whole plan and the indexes of the inputs that lead from its root to that operator.
+    outer_plan: Option<(RelationExpr, Vec<usize>)>,
 }
 
 impl PrefixJoin {
     /// Returns `None` unless the optimized `plan` and `finishing` have that form.
     pub fn new(plan: &RelationExpr, finishing: &Finishing) -> Option<Self> {
-        let limit = finishing.limit.as_ref()?;
         let (mut next_id, mut has_join, mut has_recursion) = (0, false, false);
-        let mut is_volatile = finishing.offset.iter().chain([limit]).any(ScalarExpr::is_volatile);
         plan.visit(&mut |operator| {
-            is_volatile |= operator.list_scalars().into_iter().any(ScalarExpr::is_volatile);
             has_join |= matches!(operator, RelationExpr::BinaryJoin { .. });
             has_recursion |= matches!(operator, RelationExpr::Recursive { .. });
             if let RelationExpr::Let { id, .. } | RelationExpr::Recursive { id, .. } = operator {
                 next_id = next_id.max(id.0 + 1);
             }
         });
-        if is_volatile || !has_join || (finishing.order.is_empty() && !has_recursion) {
+        if !has_join || (!has_recursion && (finishing.order.is_empty() || finishing.limit.is_none())) {
             return None;
         }
-        let (mut join, mut order, prefix_id) = (plan.clone(), finishing.order.clone(), LocalId(next_id));
+        let mut is_volatile = finishing.offset.iter().chain(&finishing.limit).any(ScalarExpr::is_volatile);
+        plan.visit(&mut |operator| is_volatile |= operator.list_scalars().into_iter().any(ScalarExpr::is_volatile));
+        if is_volatile {
+            return None;
+        }
+        Self::from_limit(plan, finishing, LocalId(next_id)).or_else(|| {
+            let (join, path) = has_recursion.then(|| Self::find_below_top_k(plan, LocalId(next_id)))??;
+            Some(Self { outer_plan: Some((plan.clone(), path)), ..join })
+        })
+    }
+
+    /// Returns the first join with a recursion that is the input of a `TopK` in `plan`, and the path to that operator.
+    fn find_below_top_k(plan: &RelationExpr, prefix_id: LocalId) -> Option<(Self, Vec<usize>)> {
+        match plan {
+            RelationExpr::Recursive { .. } => None,
+            RelationExpr::TopK { input, group_key, order, limit, offset } if group_key.is_empty() => {
+                let (order, limit, offset) = (order.clone(), limit.clone(), offset.clone());
+                let finishing = Finishing { order, limit, offset, ..Finishing::new_identity(input.get_arity()) };
+                Some((Self::from_limit(input, &finishing, prefix_id).filter(Self::is_recursive)?, Vec::new()))
+            }
+            _ => plan.list_inputs().into_iter().enumerate().find_map(|(index, input)| {
+                let (join, mut path) = Self::find_below_top_k(input, prefix_id)?;
+                path.insert(0, index);
+                Some((join, path))
+            }),
+        }
+    }
+
+    /// No binding may have `prefix_id` or a greater identifier.
+    fn from_limit(plan: &RelationExpr, finishing: &Finishing, prefix_id: LocalId) -> Option<Self> {
+        let limit = finishing.limit.as_ref()?;
+        let (mut join, mut order) = (plan.clone(), finishing.order.clone());
         let (is_reordered, leaf) = match finishing.order.first() {
             Some(item) => (move_source_first(&mut join, item.column), find_sorted_input(&mut join, &mut order, false)?),
             None => (false, find_joined_recursion(&mut join, false)?),
@@ -71,7 +102,7 @@ impl PrefixJoin {
             call_with_constant(Function::Greatest, finishing.offset.clone().unwrap_or_else(ScalarExpr::new_null), 0);
         let offset = call_with_constant(Function::Least, offset, MAX_ROW_COUNT);
         let row_count = ScalarExpr::new_call(resolve_integer_operator("+"), vec![limit, offset]);
-        Some(Self { join, prefix_id, input, order, row_count, is_reordered })
+        Some(Self { join, prefix_id, input, order, row_count, is_reordered, outer_plan: None })
     }
 
     pub fn is_recursive(&self) -> bool {
@@ -81,7 +112,24 @@ impl PrefixJoin {
     /// Returns the optimized plans to try before the whole join, in order.
     pub fn build_attempts(&self) -> Vec<RelationExpr> {
         let factors = if self.is_recursive() { &RECURSION_FACTORS[..] } else { &PREFIX_FACTORS };
-        factors.iter().map(|factor| self.build_plan(*factor)).collect()
+        factors.iter().map(|factor| self.insert_in_outer_plan(self.build_plan(*factor))).collect()
+    }
+
+    fn insert_in_outer_plan(&self, join: RelationExpr) -> RelationExpr {
+        let Some((mut plan, path)) = self.outer_plan.clone() else { return join };
+        let top_k = path.into_iter().fold(&mut plan, |operator, index| operator.list_inputs_mut().swap_remove(index));
+        let RelationExpr::TopK { input, order, .. } = top_k else { unreachable!("the path does not end at a TopK") };
+        if order.is_empty() {
+            // Without an order it would keep any rows. A recursion with an empty step numbers them as they are produced.
+            let (id, arity) = (LocalId(self.prefix_id.0 + 2), join.get_arity());
+            let (initial, step) = (Box::new(join), Box::new(RelationExpr::new_empty(arity)));
+            **input = RelationExpr::Recursive { id, initial, step, is_distinct: false, with_ordinality: true };
+            order.push(ColumnOrder::new_ascending(arity));
+            *top_k = top_k.take().project((0..arity).collect());
+        } else {
+            **input = join;
+        }
+        plan
     }
 
     /// Returns the optimized plan that joins `factor` times as many input rows as the result needs.

@@ -31,7 +31,7 @@ impl Binder<'_> {
             Expr::Parameter(index) => self.bind_parameter(*index),
             Expr::Default => Err(build_syntax_error("DEFAULT is not allowed in this context")),
             Expr::Column { relation, name } => self.resolve_column(relation.as_ref(), name),
-            Expr::CollatedColumn(name) => self.resolve_column(None, name),
+            Expr::CollatedColumn(name) => self.resolve_collated_column(name),
             Expr::RowField { relation, index } => self.bind_row_field(relation, *index),
             Expr::Wildcard(_) => Err(SqlError::unsupported("a whole-row reference inside an expression")),
             Expr::Prefix { operator, operand } => self.bind_operator(operator, &[operand]),
@@ -192,6 +192,15 @@ impl Binder<'_> {
             bound.push(self.bind_guarded(precondition, |binder| binder.bind_condition(operand, keyword))?);
         }
         Ok(Typed::new_bool(build(bound)))
+    }
+
+    fn resolve_collated_column(&mut self, name: &str) -> SqlResult<Typed> {
+        let value = self.resolve_column(None, name)?;
+        if !value.scalar_type.get_element_type().unwrap_or(value.scalar_type).is_string() {
+            let message = format!("collations are not supported by type {}", value.scalar_type);
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        Ok(value)
     }
 
     fn bind_negation(&mut self, operand: &Expr) -> SqlResult<Typed> {

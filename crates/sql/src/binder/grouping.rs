@@ -334,23 +334,11 @@ impl Grouping<'_> {
     }
 
     pub fn rewrite_step(&mut self, step: &mut Step) -> SqlResult<()> {
-        let mut scalars = Vec::new();
-        match step {
-            Step::Subquery(node, _) => {
-                node.collect_scalars_mut(&mut scalars);
-                // In a subquery only a column reads a key, so `a + 1` is not NULL in a set that has just `a`.
-                if self.has_sets() {
-                    return scalars.into_iter().try_for_each(|scalar| self.rewrite_columns(scalar));
-                }
-            }
-            Step::Value(_, expression) | Step::Guard(_, expression) => scalars.push(expression),
-            Step::Window(window) => {
-                scalars.extend(window.order.iter_mut().map(|(key, _)| key).chain(&mut window.partition_key));
-                scalars.extend(window.functions.iter_mut().flat_map(|(_, function)| function.list_scalars_mut()));
-            }
-            Step::TableFunction(call) => scalars.extend(&mut call.arguments),
+        // In a subquery only a column reads a key, so `a + 1` is not NULL in a set that has just `a`.
+        if self.has_sets() && matches!(step, Step::Subquery(..)) {
+            return step.list_scalars_mut().into_iter().try_for_each(|scalar| self.rewrite_columns(scalar));
         }
-        scalars.into_iter().try_for_each(|scalar| self.rewrite(scalar))
+        step.list_scalars_mut().into_iter().try_for_each(|scalar| self.rewrite(scalar))
     }
 
     /// Returns whether the primary key of the table of column `id` is grouped in every set.

@@ -163,6 +163,22 @@ pub(super) enum Step {
 }
 
 impl Step {
+    pub fn list_scalars_mut(&mut self) -> Vec<&mut ScalarExpr> {
+        let mut scalars = Vec::new();
+        match self {
+            Self::Subquery(node, _) => node.collect_scalars_mut(&mut scalars),
+            Self::Value(_, expression) | Self::Guard(_, expression) => scalars.push(expression),
+            Self::Window(window) => {
+                scalars.extend(window.order.iter_mut().map(|(key, _)| key).chain(&mut window.partition_key));
+                scalars.extend(window.functions.iter_mut().flat_map(|(_, function)| function.list_scalars_mut()));
+            }
+            Self::TableFunction(call) => scalars.extend(&mut call.arguments),
+        }
+        scalars
+    }
+}
+
+impl Step {
     pub fn attach(self, input: Node) -> Node {
         match self {
             Self::Subquery(subquery, guards) => {

@@ -5,6 +5,7 @@ use tidemark_catalog::{RowOrder, check_column_count};
 use tidemark_expr::{ColumnOrder, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
+use super::constant_keys::fold_constant_key;
 use super::expression::derive_column_name;
 use super::grouping::{Grouping, SetKey, are_equal_without_marks};
 use super::order::convert_to_positions;
@@ -49,6 +50,31 @@ struct Projection<'a> {
     window_steps: Vec<Step>,
     having: Option<ScalarExpr>,
     having_steps: Vec<Step>,
+}
+
+impl Projection<'_> {
+    /// Replaces `key` with `constant`, except in the first output or sort key and in the window keys that consist of it.
+    fn replace_constant_key(&mut self, key: &SetKey, constant: &ScalarExpr) {
+        let is_key = |computed: &Computed<'_>| computed.value.expression.as_column() == Some(key.id);
+        let key_index = key.only_target.or_else(|| self.computed.iter().position(is_key));
+        let outputs = self.computed.iter_mut().enumerate().filter(|(index, _)| Some(*index) != key_index);
+        let mut scalars =
+            Vec::from_iter(outputs.map(|(_, output)| &mut output.value.expression).chain(&mut self.having));
+        for step in self.steps.iter_mut().chain(&mut self.window_steps).chain(&mut self.having_steps) {
+            match step {
+                Step::Window(window) => {
+                    let window_keys =
+                        window.order.iter_mut().map(|(scalar, _)| scalar).chain(&mut window.partition_key);
+                    scalars.extend(window_keys.filter(|scalar| scalar.as_column() != Some(key.id)));
+                    scalars.extend(window.functions.iter_mut().flat_map(|(_, function)| function.list_scalars_mut()))
+                }
+                _ => scalars.extend(step.list_scalars_mut()),
+            }
+        }
+        for scalar in scalars {
+            scalar.replace_columns(|id| if id == key.id { constant.clone() } else { ScalarExpr::Column(id) });
+        }
+    }
 }
 
 /// Returns the index of the target that `expression` in `clause` names, by position or by output name.
@@ -347,15 +373,7 @@ impl Binder<'_> {
         let (columns, has_sets) = (columns.collect(), self.get_frame().has_grouping_sets);
         let mut find_sort_column = |expression: &'e Expr, clause: &str| {
             let source = Source::Syntax(expression);
-            let index = match expression {
-                // Earlier releases took this for the name of an output column, and their views must stay valid.
-                Expr::CollatedColumn(name)
-                    if self.stored.is_existing_view && !self.is_sortable_column(name, select, keys, &computed) =>
-                {
-                    find_target(targets, &Expr::Column { relation: None, name: name.clone() }, clause)?
-                }
-                _ => find_target(targets, expression, clause)?,
-            };
+            let index = find_target(targets, expression, clause)?;
             if let Some(index) = index.or_else(|| computed.iter().position(|existing| existing.source == source)) {
                 return Ok(computed[index].id);
             }
@@ -390,22 +408,6 @@ impl Binder<'_> {
         })
     }
 
-    /// Returns whether `name` is an input column that remains after the `DISTINCT` and the group `keys` of `select`.
-    fn is_sortable_column(&self, name: &str, select: &Select, keys: &[Computed<'_>], outputs: &[Computed<'_>]) -> bool {
-        let (Ok(Some(column)), Some(frame)) = (self.find_column_in_frames(name), self.frames.last()) else {
-            return false;
-        };
-        let has_column =
-            |list: &[Computed<'_>], id| list.iter().any(|item| item.value.expression.as_column() == Some(id));
-        let is_determined = frame.scope.relations.iter().any(|relation| {
-            relation.columns.iter().any(|other| other.id == column.id)
-                && relation.primary_key.as_ref().is_some_and(|key| key.iter().all(|id| has_column(keys, *id)))
-        });
-        let is_grouped = select.group_by.is_some() || !frame.aggregates.is_empty();
-        (!select.is_distinct || has_column(outputs, column.id))
-            && (!is_grouped || is_determined || has_column(keys, column.id))
-    }
-
     /// Rewrites `projection` to read the output of the grouping, and returns the distinct keys that it needs.
     fn rewrite_grouped_columns(
         &mut self,
@@ -414,6 +416,11 @@ impl Binder<'_> {
         sets: &[ColumnSet],
         projection: &mut Projection<'_>,
     ) -> SqlResult<Vec<(ColumnId, ScalarExpr)>> {
+        for key in &self.get_frame().set_keys {
+            if let Some(constant) = fold_constant_key(&key.value.expression) {
+                projection.replace_constant_key(key, &constant);
+            }
+        }
         for (id, index) in keys.iter().filter_map(|key| Some((key.id, key.only_target?))) {
             projection.computed[index].value.expression = ScalarExpr::Column(id);
             self.untyped_values.remove(&projection.computed[index].id);

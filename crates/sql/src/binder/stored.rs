@@ -10,16 +10,16 @@ use tidemark_catalog::{
     ViewInput,
 };
 use tidemark_expr::{RelationExpr, ScalarExpr};
-use tidemark_repr::{CollectionId, ScalarType, SqlError, SqlResult, TimeZone};
+use tidemark_repr::{CollectionId, ScalarType, SqlError, SqlResult, SqlState, TimeZone};
 
 use super::Binder;
 use super::footprint::{CatalogReader, Relation};
 use super::scope::{Scope, ScopeColumn, ScopeRelation, build_undefined_column_error};
 use crate::BindContext;
-use crate::ast::{Alias, Expr, ObjectName};
+use crate::ast::{Alias, Expr, ObjectName, Query};
 use crate::definition::{find_literal_time_zone, has_local_time, list_distant_zones, select_nearest_zone};
 use crate::logical::ColumnId;
-use crate::parser::{Mentions, parse_expression, parse_query};
+use crate::parser::{Mentions, parse_expression, parse_query, parse_query_with_legacy_keys};
 use crate::system::SystemRelation;
 
 /// The part of a binder's state that concerns stored definitions.
@@ -248,9 +248,39 @@ impl Binder<'_> {
         context: &BindContext,
         environment: &ViewEnvironment,
     ) -> SqlResult<View> {
-        let result = self.bind_nested(context, environment, |binder| {
+        let result = parse_query(text).and_then(|query| {
+            self.bind_stored_syntax(item, &query, context, environment).or_else(|error| {
+                // A view that is valid only under the rules of an earlier release keeps the meaning that it had there.
+                let is_invalid = error.state.0.starts_with(b"42") || error.state == SqlState::FEATURE_NOT_SUPPORTED;
+                match parse_query_with_legacy_keys(text) {
+                    Ok(legacy) if is_invalid && legacy != query => {
+                        self.bind_stored_syntax(item, &legacy, context, environment)
+                    }
+                    _ => Err(error),
+                }
+            })
+        });
+        let mut view =
+            result.map_err(|error| error.with_detail(format!("The error is in the query of {}.", item.name)))?;
+        // Otherwise a reader's expression could fail on a row that the view hides, and so reveal it.
+        if matches!(&item.kind, ItemKind::View(view) if view.is_security_barrier)
+            || !item.is_collection() && self.catalog.has_hidden_tables(item)
+        {
+            view.plan = view.plan.add_barrier();
+        }
+        Ok(view)
+    }
+
+    fn bind_stored_syntax(
+        &mut self,
+        item: &Item,
+        query: &Query,
+        context: &BindContext,
+        environment: &ViewEnvironment,
+    ) -> SqlResult<View> {
+        self.bind_nested(context, environment, |binder| {
             binder.stored.is_existing_view = true;
-            let mut bound = binder.bind_typed_query(&*parse_query(text)?)?;
+            let mut bound = binder.bind_typed_query(query)?;
             let types: Vec<_> = item.get_columns().iter().map(|column| column.scalar_type).collect();
             if bound.columns.len() != types.len() {
                 return Err(SqlError::internal(format!(
@@ -264,16 +294,7 @@ impl Binder<'_> {
             let is_derived_name = |index: &usize| binder.derived_names.contains_column(bound.columns[*index].id);
             binder.stored.derived_name_columns.insert(item.id, (0..types.len()).filter(is_derived_name).collect());
             binder.finish_view(bound, item.is_collection())
-        });
-        let mut view =
-            result.map_err(|error| error.with_detail(format!("The error is in the query of {}.", item.name)))?;
-        // Otherwise a reader's expression could fail on a row that the view hides, and so reveal it.
-        if matches!(&item.kind, ItemKind::View(view) if view.is_security_barrier)
-            || !item.is_collection() && self.catalog.has_hidden_tables(item)
-        {
-            view.plan = view.plan.add_barrier();
-        }
-        Ok(view)
+        })
     }
 
     /// Returns a copy of `table`, the definition of `item`, with the defaults and constraints for this session.

@@ -58,6 +58,7 @@ impl Binder<'_> {
                 if with.is_recursive { self.bind_recursive_table(table)? } else { self.bind_common_table(table)? };
             let definition = if node.is_correlated() {
                 self.defer_references(earlier_counts);
+                node.mark_unread_calls(&list_ids(&columns));
                 Definition::Correlated {
                     table: Rc::new(table.clone()),
                     is_recursive: with.is_recursive,

@@ -215,7 +215,8 @@ impl Lowering {
     }
 
     /// Returns the plan for `columns` of the uncorrelated `node`.
-    pub fn lower(&mut self, node: Node, columns: &[ColumnId]) -> SqlResult<RelationExpr> {
+    pub fn lower(&mut self, mut node: Node, columns: &[ColumnId]) -> SqlResult<RelationExpr> {
+        node.mark_unread_calls(columns);
         Ok(self.lower_node(node, None)?.project(columns)?.plan)
     }
 
@@ -364,21 +365,37 @@ impl Lowering {
 
     /// Moves each operand of an equality filter of `node` that is computed from `free` columns alone to `operands`. The
     /// equality then passes the barrier of a volatile view, below which it is the key of the join with the domain.
+    ///
+    /// `guards` are conditions on `free` without which no row of `node` is needed. An operand is NULL where one is not true.
     fn extract_outer_operands(
         &mut self,
         node: &mut Node,
         free: &ColumnSet,
+        mut guards: Vec<ScalarExpr>,
         operands: &mut Vec<(ColumnId, ScalarExpr)>,
     ) {
-        node.list_inputs_mut().into_iter().for_each(|input| self.extract_outer_operands(input, free, operands));
+        if matches!(node, Node::Unary { operator: Operator::Shared(_), .. }) {
+            guards.clear();
+        }
+        collect_outer_guards(node, free, &mut guards);
+        // The right input of a join gets its operands from the rows of the left one.
+        let is_lateral = matches!(node, Node::Join { kind, .. } if *kind != JoinKind::Full);
+        for input in node.list_inputs_mut().into_iter().take(if is_lateral { 1 } else { usize::MAX }) {
+            self.extract_outer_operands(input, free, guards.clone(), operands);
+        }
         let Node::Unary { operator: Operator::Filter(predicates), .. } = node else { return };
-        for predicate in predicates.iter_mut().filter(|term| matches!(term.as_comparison(), Some((Comparison::Eq, ..))))
-        {
+        for predicate in predicates {
+            if !matches!(predicate.as_comparison(), Some((Comparison::Eq, ..))) || is_outer_value(predicate, free) {
+                continue;
+            }
             predicate.visit_children_mut(|operand| {
-                let is_outer = reads_any(operand, free) && operand.list_columns().is_subset(free);
-                if is_outer && operand.as_column().is_none() && !operand.is_volatile() && !uses_mz_now(operand) {
+                if is_outer_value(operand, free) && operand.as_column().is_none() {
                     let id = self.allocate_column();
-                    operands.push((id, std::mem::replace(operand, ScalarExpr::Column(id))));
+                    let mut value = std::mem::replace(operand, ScalarExpr::Column(id));
+                    if value.can_fail() {
+                        value = ScalarExpr::new_if(ScalarExpr::And(guards.clone()), value, ScalarExpr::new_null());
+                    }
+                    operands.push((id, value));
                 }
             });
         }
@@ -405,9 +422,9 @@ impl Lowering {
             return apply_row_function(left, right)?.filter(on);
         }
         let mut columns: Vec<_> = free.iter().copied().collect();
-        if right.has_leaf_scalar(ScalarExpr::is_volatile) {
+        if right.has_volatile_leaf() {
             let mut operands = Vec::new();
-            self.extract_outer_operands(&mut right, &free, &mut operands);
+            self.extract_outer_operands(&mut right, &free, Vec::new(), &mut operands);
             for (id, operand) in operands {
                 left.define_column(id, operand)?;
                 columns.push(id);
@@ -436,6 +453,30 @@ impl Lowering {
             .join_with_gate(kind, left, right, &domain.columns, on)?
             .wrap_plan(|body| RelationExpr::Let { id: domain.id, value: Box::new(domain_plan), body })
             .wrap_plan(|body| RelationExpr::Let { id: left_id, value: Box::new(left_plan), body }))
+    }
+}
+
+/// Returns whether the `free` columns, of which `scalar` reads at least one, determine its value.
+fn is_outer_value(scalar: &ScalarExpr, free: &ColumnSet) -> bool {
+    reads_any(scalar, free) && scalar.list_columns().is_subset(free) && !scalar.is_volatile() && !uses_mz_now(scalar)
+}
+
+/// Appends conditions on the `free` columns that cannot fail, and that are true wherever `node` has a row.
+fn collect_outer_guards(node: &Node, free: &ColumnSet, guards: &mut Vec<ScalarExpr>) {
+    let (input, predicates) = match node {
+        Node::Unary { input, operator: Operator::Filter(predicates) }
+        | Node::Join { kind: JoinKind::Inner, left: input, on: predicates, .. } => (input, &predicates[..]),
+        Node::Unary { operator: Operator::Reduce { keys, .. }, .. } if keys.is_empty() => return,
+        Node::Unary { input, .. } => (input, &[][..]),
+        Node::Join { kind, left, .. } if *kind != JoinKind::Full => (left, &[][..]),
+        _ => return,
+    };
+    collect_outer_guards(input, free, guards);
+    for predicate in predicates.iter().filter(|predicate| is_outer_value(predicate, free)) {
+        let guard = ScalarExpr::TrueOnError(Box::new(predicate.clone()));
+        if !guards.contains(&guard) {
+            guards.push(guard);
+        }
     }
 }
 

@@ -9,6 +9,7 @@ pub(crate) mod gate;
 mod keys;
 mod lower;
 pub(crate) mod ties;
+mod unread_calls;
 mod volatile;
 
 use std::collections::BTreeSet;
@@ -29,6 +30,8 @@ pub(crate) enum Node {
         plan: Box<RelationExpr>,
         columns: Vec<ColumnId>,
         key: Option<Vec<ColumnId>>,
+        /// Whether the statement is known to read no result of the volatile calls in `plan`.
+        has_only_unread_calls: bool,
     },
     Unary {
         input: Box<Node>,
@@ -175,7 +178,7 @@ impl Operator {
 
 impl Node {
     pub fn new_leaf(plan: RelationExpr, columns: Vec<ColumnId>, key: Option<Vec<ColumnId>>) -> Self {
-        Self::Leaf { plan: Box::new(plan), columns, key }
+        Self::Leaf { plan: Box::new(plan), columns, key, has_only_unread_calls: false }
     }
 
     /// Creates the relation with one row and no column.
@@ -274,7 +277,17 @@ impl Node {
 
     /// Returns whether the node calls a volatile function, also inside a view.
     pub fn is_volatile(&self) -> bool {
-        self.has_scalar(ScalarExpr::is_volatile) || self.has_leaf_scalar(ScalarExpr::is_volatile)
+        self.has_scalar(ScalarExpr::is_volatile) || self.has_volatile_leaf()
+    }
+
+    fn has_volatile_leaf(&self) -> bool {
+        let mut is_found = false;
+        self.visit(&mut |node| {
+            if let Self::Leaf { plan, has_only_unread_calls: false, .. } = node {
+                is_found |= gate::has_scalar(plan, ScalarExpr::is_volatile);
+            }
+        });
+        is_found
     }
 
     /// Returns whether a scalar expression in the plan of a leaf satisfies `predicate`.

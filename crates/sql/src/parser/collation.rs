@@ -101,7 +101,7 @@ impl Parser<'_> {
         let expression = self.parse_expression()?;
         let has_clause = std::mem::replace(&mut self.collation_counts, earlier_counts) != earlier_counts;
         Ok(match expression {
-            Expr::Column { relation: None, name } if has_clause => Expr::CollatedColumn(name),
+            Expr::Column { relation: None, name } if has_clause && !self.has_legacy_keys => Expr::CollatedColumn(name),
             other => other,
         })
     }

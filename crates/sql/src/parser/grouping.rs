@@ -32,13 +32,6 @@ impl Parser<'_> {
             sets = multiply_sets(std::mem::take(&mut sets), parser.parse_grouping_element(&mut expressions)?)?;
             Ok(())
         })?;
-        // A stored view can select the fields of a key `ROW(...)`. With one set, they form the same groups.
-        if self.is_stored && sets.len() == 1 {
-            let list_fields = |key| if let Expr::Row(fields) = key { fields } else { Vec::new() };
-            let fields = expressions.clone().into_iter().flat_map(list_fields);
-            expressions.extend(fields.filter(|field| !matches!(field, Expr::Number(_) | Expr::String(_) | Expr::Null)));
-            sets[0] = (0..expressions.len()).collect();
-        }
         Ok(GroupBy { expressions, sets })
     }
 
@@ -76,7 +69,7 @@ impl Parser<'_> {
     fn parse_grouping_unit(&mut self, expressions: &mut Vec<Expr>) -> SqlResult<Vec<usize>> {
         let first = expressions.len();
         if !self.accept_all(&["(", ")"]) {
-            let is_explicit_row = self.is_at_explicit_row();
+            let is_explicit_row = !self.has_legacy_keys && self.is_at_explicit_row();
             match self.parse_expression()? {
                 Expr::Row(fields) if !is_explicit_row => expressions.extend(fields),
                 expression => expressions.push(expression),

@@ -57,6 +57,15 @@ pub(crate) fn parse_query(text: &str) -> SqlResult<Box<Query>> {
     parse_stored(text, |parser| parser.parse_query())
 }
 
+/// Like [`parse_query`], with two rules of earlier releases: the group key `ROW(a, b)` is the list `(a, b)`, and a sort key
+/// `name COLLATE collation` can refer to an output column.
+pub(crate) fn parse_query_with_legacy_keys(text: &str) -> SqlResult<Box<Query>> {
+    parse_stored(text, |parser| {
+        parser.has_legacy_keys = true;
+        parser.parse_query()
+    })
+}
+
 fn parse_stored<T>(text: &str, rule: impl FnOnce(&mut Parser<'_>) -> SqlResult<T>) -> SqlResult<T> {
     parse_completely(text, |parser| {
         parser.is_stored = true;
@@ -81,6 +90,7 @@ fn parse_completely<T>(text: &str, rule: impl FnOnce(&mut Parser<'_>) -> SqlResu
         collation_counts: collation::CollationCounts::default(),
         is_in_relation: false,
         is_stored: false,
+        has_legacy_keys: false,
         reference_counts: Default::default(),
     };
     let result = rule(&mut parser)?;
@@ -107,6 +117,8 @@ struct Parser<'a> {
     is_in_relation: bool,
     /// Whether the text is from the catalog. It keeps the forms that are refused although they are mostly correct.
     is_stored: bool,
+    /// See [`parse_query_with_legacy_keys`].
+    has_legacy_keys: bool,
     /// For the name of each `WITH` query so far, how often it has been used as a relation since.
     reference_counts: std::collections::BTreeMap<String, usize>,
 }

@@ -12,6 +12,8 @@ mod plans;
 mod privileges;
 mod search_paths;
 mod stored_guards;
+mod stored_views;
+mod volatile_views;
 
 use tidemark_catalog::{Catalog, Item};
 use tidemark_repr::{SqlError, SqlResult};

@@ -154,8 +154,23 @@ async fn a_correlated_subquery_evaluates_a_volatile_view_for_each_row() {
 }
 
 #[tokio::test]
+async fn outer_conditions_guard_the_keys_of_a_volatile_view() {
+    compare_script("volatile_view_guards.sql").await;
+}
+
+#[tokio::test]
 async fn parameters_subqueries_and_rows_are_group_keys() {
     compare_script("group_key_forms.sql").await;
+}
+
+#[tokio::test]
+async fn a_key_that_folds_to_a_constant_keeps_its_value_inside_an_expression() {
+    compare_script("constant_keys.sql").await;
+}
+
+#[tokio::test]
+async fn a_limit_below_a_fallible_select_list_ends_a_joined_recursion() {
+    compare_script("limited_recursions.sql").await;
 }
 
 #[tokio::test]
