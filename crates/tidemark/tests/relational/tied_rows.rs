@@ -42,9 +42,13 @@ async fn all_readers_of_a_subquery_see_the_same_tied_row() {
             ),
         ] {
             query_rows(&client, &format!("CREATE MATERIALIZED VIEW stored AS {query}")).await;
-            for sql in [&query, "TABLE stored"] {
-                let rows = query_rows(&client, sql).await;
-                assert!(["3|20", "2|10", "1|30"].iter().any(|bid| rows == [*bid]), "{rows:?} from {sql} of {query}");
+            let (queried, stored) = (query_rows(&client, &query).await, query_rows(&client, "TABLE stored").await);
+            for rows in [&queried, &stored] {
+                assert!(["3|20", "2|10", "1|30"].iter().any(|bid| *rows == [*bid]), "{rows:?} for {query}");
+            }
+            // Only a query applies a limit before a left join, where the joined columns cannot break its ties.
+            if !template.contains("LEFT JOIN") {
+                assert_eq!(stored, queried, "{query}");
             }
             query_rows(&client, "DROP MATERIALIZED VIEW stored").await;
         }
