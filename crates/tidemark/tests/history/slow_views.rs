@@ -44,7 +44,8 @@ async fn a_subscriber_outlives_an_outage_of_its_view_that_exceeds_the_resume_his
 
 #[tokio::test]
 async fn a_view_that_keeps_up_with_a_lagging_input_keeps_its_subscriber() {
-    let (cluster, client) = start_cluster(1, &["--set=coordinator.resume-history=2s"]).await;
+    let flags = ["--set=coordinator.resume-history=2s", "--set=coordinator.node-timeout=120s"];
+    let (cluster, client) = start_cluster(1, &flags).await;
     let schema = "CREATE TABLE jobs (id int PRIMARY KEY, size int); INSERT INTO jobs VALUES (1, 2);
         CREATE MATERIALIZED VIEW work WITH (PARTITIONS = 1, RETAIN HISTORY FOR '1h') AS
             SELECT count(*)::int AS size FROM jobs, generate_series(1, size) step WHERE md5(repeat(step::text, 1000)) <> '';
@@ -53,10 +54,18 @@ async fn a_view_that_keeps_up_with_a_lagging_input_keeps_its_subscriber() {
     query_rows(&client, schema).await;
     let subscriber = connect_client(&cluster).await;
     query_rows(&subscriber, "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE half; FETCH 1 changes").await;
-    let counts = 10_000..10_030;
+    let (counts, worker) = (10_000..10_030, cluster.get_node("compute-0"));
+    worker.send_signal(libc::SIGSTOP);
+    let first_timestamp = query_integer(&client, "SELECT mz_now()").await;
     for count in counts.clone() {
         query_rows(&client, &format!("UPDATE jobs SET size = 2 * {count}")).await;
     }
+    // If `work` caught up, `half` could be left with a backlog of its own, which it may abandon. So `work` never finishes
+    // this step, and it starts so late that it always has over half the lag of `half`, whichever gets more CPU time.
+    query_rows(&client, "UPDATE jobs SET size = 50000000").await;
+    let last_timestamp = query_integer(&client, "SHOW last_commit_timestamp").await;
+    wait_until_true(&client, &format!("SELECT mz_now() > {}", 2 * last_timestamp - first_timestamp)).await;
+    worker.send_signal(libc::SIGCONT);
     for count in counts {
         let changes = query_rows(&subscriber, "FETCH 2 changes").await;
         assert!(changes.iter().any(|change| change.ends_with(&format!("|1|{count}"))), "{count}: {changes:?}");
