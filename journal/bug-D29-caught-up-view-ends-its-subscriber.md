@@ -15,3 +15,5 @@ inputs: an overloaded view behind a slightly lagging one would never be rebuilt.
 **Cost.** An overloaded view can reach twice the lag of its slowest input before it is rebuilt.
 
 **Test.** `a_view_that_keeps_up_with_a_lagging_input_keeps_its_subscriber` (history).
+It failed now and then under CPU load. Nothing ensured that the cheaper view kept up: if it got less than half of its input's CPU time, it was left with a backlog of
+its own, which it may abandon. The input now ends in a step that outlasts the test, with the same 30 changes and limits before it. Without the fix the test then gets no further change.
