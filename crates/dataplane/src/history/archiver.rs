@@ -22,6 +22,9 @@ pub(super) const COPY_INTERVAL: Backoff = Backoff::new(Duration::from_secs(5), D
 /// How often a copy asks the others for the times that it lacks. A table is copied only then, because its log has made
 /// the changes durable already.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(30);
+/// With less space for history, a table is copied as often as a view. Its log and two checkpoints each keep the unarchived
+/// changes, so those of a comparison interval can leave no room for the archive that would free them.
+const LOW_DISK_BYTES: u64 = 512 << 20;
 
 pub(super) fn build_status(host: &HostState, archive: PartitionId, is_complete: bool) -> ArchiveStatus {
     let files = host.history.get_files(archive);
@@ -70,8 +73,10 @@ pub(super) async fn follow_archive(
             || Instant::now() >= archiver.next_comparison_at
             || !archiver.completeness.is_complete(&archiver.host, archive);
         let mut result = if is_comparison { archiver.compare_copies().await } else { Ok(()) };
+        let is_left_to_log =
+            is_table && !archiver.host.history.lacks_space(LOW_DISK_BYTES, FilePurpose::RetainedChanges);
         // Old times that cannot be copied must not stop the new ones.
-        if result.is_err() || !(is_comparison || is_table) {
+        if result.is_err() || !(is_comparison || is_left_to_log) {
             result = result.and(archiver.copy_new_times().await);
         }
         match result {

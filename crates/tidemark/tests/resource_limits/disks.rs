@@ -193,6 +193,26 @@ async fn the_archive_of_a_view_leaves_a_small_disk_to_the_tables() {
 
 #[tokio::test]
 #[ignore = "needs user namespaces"]
+async fn a_table_on_a_small_disk_is_archived_between_comparisons() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let (_cluster, client, mount_point) = start_with_mount("ingest-0", 64, &["--ingest-workers=1"]).await;
+    query_rows(&client, "ALTER TABLE pages SET (RETAIN HISTORY FOR '1h')").await;
+    let sql = "SELECT coalesce(max(upper), 0) FROM tidemark.archives";
+    let previous_upper = std::cell::Cell::new(0);
+    // The first comparisons follow each other within about a second, and the later ones after 30 s.
+    wait_until(async || {
+        let upper = crate::common::query_integer(&client, sql).await;
+        let advance_ms = upper - previous_upper.replace(upper);
+        (4_000..25_000).contains(&advance_ms).then_some(()).ok_or(format!("the upper is {upper}"))
+    })
+    .await;
+    unmount_disk(&mount_point);
+}
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
 async fn the_open_segments_of_many_logs_do_not_fill_a_small_disk() {
     if !enter_mount_namespace() {
         return;
