@@ -27,3 +27,6 @@ Nor does the copy turn a left join below it into an inner one. A stored view tha
 **Cost.** A stored materialized view still evaluates its own predicates on hidden rows, until it is created again. Plans have a new field.
 
 **Tests.** `stored_guards.rs` (statements). With the field removed from the encoded catalog, the same view gets the earlier plan.
+
+**Plain views.** A reviewer found that 5 of 260 random plain views of 0efc66b give an error after the upgrade, all with `MATERIALIZED`. A
+plain view is bound from its text, so it gets the new barrier. That stays open: nothing records which release created such a view.

@@ -137,9 +137,12 @@ impl Connection {
     }
 
     /// Returns whether only messages that cannot fail precede the next `Sync`.
+    /// The wait for the client does not count against `statement_timeout`.
     pub async fn is_sync_next(&mut self) -> SqlResult<bool> {
+        let start_time = Instant::now();
         let result =
             wait_for_client(&self.registration, self.idle_timeout, self.is_drainable, self.socket.peek_sync()).await;
+        self.deadline = self.deadline.map(|deadline| deadline + start_time.elapsed());
         result.inspect_err(|_| self.is_fatal = true)
     }
 

@@ -173,6 +173,21 @@ fn the_last_write_of_a_pipeline_reports_the_conflict_of_its_commit() {
 }
 
 #[test]
+fn a_pause_before_sync_does_not_count_against_statement_timeout() {
+    let cluster = TestCluster::start_small();
+    let mut client = connect_raw(&cluster);
+    for sql in ["CREATE TABLE docks (id int)", "INSERT INTO docks VALUES (1)", "SET statement_timeout = '8s'"] {
+        client.exchange_messages(&encode_query(sql));
+    }
+    let parse = encode_message(b'P', &[b"\0UPDATE docks SET id = id + 1\0\0\0"]);
+    let update = [encode_message(b'B', &[&[0; 8]]), encode_message(b'E', &[&[0; 5]])].concat();
+    client.0.get_mut().write_all(&[&parse[..], &update, &update].concat()).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(9));
+    let responses = client.exchange_messages(&encode_message(b'S', &[]));
+    assert_eq!(responses, ["1 ", "2 ", "C UPDATE 1\\x00", "2 ", "C UPDATE 1\\x00", "Z I"]);
+}
+
+#[test]
 fn corrupt_messages_cause_no_panic() {
     let cluster = TestCluster::start_small();
     let mut observer = connect_raw(&cluster);

@@ -101,6 +101,11 @@ impl<'a> Binder<'a> {
     /// Fails unless the user owns `item` and may use its schema.
     pub(super) fn check_item_ownership(&self, item: &Item) -> SqlResult<()> {
         self.check_schema_privilege(&item.name.schema, Privilege::Usage)?;
+        self.check_item_owner(item)
+    }
+
+    /// Like [`Self::check_item_ownership`], without the privilege on the schema.
+    pub(super) fn check_item_owner(&self, item: &Item) -> SqlResult<()> {
         // Earlier releases stored the creator of an index as its owner.
         let owner = self.find_index_owner(&item.kind).unwrap_or(&item.owner);
         if !self.catalog.read_all().has_ownership(&self.context.user.name, owner) {

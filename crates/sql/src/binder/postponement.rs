@@ -3,8 +3,10 @@
 //! PostgreSQL evaluates one only for the rows that the limits, joins and filters above its select list keep. Here it is
 //! a left join with at most one match, which can move above each such operator that does not read its result.
 
-use tidemark_expr::{JoinKind, ScalarExpr};
+use tidemark_expr::{Function, JoinKind, ScalarExpr};
+use tidemark_repr::{ScalarType, SqlResult};
 
+use super::Binder;
 use super::scope::Step;
 use crate::logical::{ColumnId, ColumnSet, Node, Operator, reads_any};
 
@@ -110,5 +112,66 @@ impl Postponement {
             self.steps.push(Step::Subquery(std::mem::replace(right, Node::new_unit()), guards));
             *node = std::mem::replace(left, Node::new_unit());
         }
+    }
+}
+
+impl Binder<'_> {
+    /// Computes the `jsonb` fields that the postponed `steps` read below the joins of `node`. Otherwise each joined row
+    /// would carry the whole document into the domain of a subquery.
+    pub(super) fn extract_document_fields(&mut self, node: &mut Node, steps: &mut [Step]) -> SqlResult<()> {
+        let mut scalars = steps.iter_mut().flat_map(Step::list_scalars_mut);
+        scalars.try_for_each(|scalar| self.replace_document_fields(node, scalar))
+    }
+
+    fn replace_document_fields(&mut self, node: &mut Node, scalar: &mut ScalarExpr) -> SqlResult<()> {
+        if let Some(field_type) = find_field_type(scalar)
+            && has_columns(node, &scalar.list_columns())
+        {
+            let id = self.allocate_column(true);
+            let field = std::mem::replace(scalar, self.read_column(id, field_type)?.expression);
+            define_below_joins(node, id, field);
+            return Ok(());
+        }
+        let mut result = Ok(());
+        scalar.visit_children_mut(|operand| {
+            if result.is_ok() {
+                result = self.replace_document_fields(node, operand);
+            }
+        });
+        result
+    }
+}
+
+/// Returns the type of `scalar` if it reads a field of a `jsonb` column and cannot fail.
+fn find_field_type(scalar: &ScalarExpr) -> Option<ScalarType> {
+    let ScalarExpr::Call { function: Function::Builtin(builtin), arguments } = scalar else { return None };
+    let field_type = match builtin.get_name() {
+        "->" => ScalarType::Jsonb,
+        "->>" => ScalarType::Text,
+        _ => return None,
+    };
+    let [document, key] = &arguments[..] else { return None };
+    let reads_column = document.as_column().is_some() || find_field_type(document).is_some();
+    (reads_column && key.as_literal().is_some() && !scalar.can_fail()).then_some(field_type)
+}
+
+fn has_columns(node: &Node, columns: &ColumnSet) -> bool {
+    columns.is_subset(&node.list_columns().into_iter().collect())
+}
+
+/// Adds the column `id` to the lowest input of `node` that has the operands of `value`.
+fn define_below_joins(node: &mut Node, id: ColumnId, value: ScalarExpr) {
+    let operands = value.list_columns();
+    match node {
+        Node::Unary { input, operator: Operator::Filter(_) | Operator::Map(_) | Operator::Order(_) }
+        | Node::Join {
+            kind: JoinKind::Inner | JoinKind::Left | JoinKind::Semi | JoinKind::Anti, left: input, ..
+        }
+        | Node::Join { kind: JoinKind::Inner, right: input, .. }
+            if has_columns(input, &operands) =>
+        {
+            define_below_joins(input, id, value)
+        }
+        _ => *node = std::mem::replace(node, Node::new_unit()).map(vec![(id, value)]),
     }
 }

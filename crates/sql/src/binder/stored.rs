@@ -29,6 +29,8 @@ pub(super) struct StoredState {
     pub literal_zone: Option<TimeZone>,
     /// Whether the text is that of an existing view, whose owner's privileges were checked with the view.
     pub is_existing_view: bool,
+    /// Whether a correlated `WITH` query over a volatile view or `VALUES` may have several references, as in earlier releases.
+    pub has_legacy_with_rule: bool,
     /// The system relations that the text reads.
     pub system_relations: BTreeSet<ObjectName>,
     /// The plain views that have been bound for this statement.
@@ -112,6 +114,7 @@ impl Binder<'_> {
     ) -> SqlResult<T> {
         let mut nested = Binder::new(self.catalog.create_nested(context, &environment.inputs), context, "");
         nested.stored.literal_zone = Some(environment.time_zone);
+        nested.stored.has_legacy_with_rule = self.stored.has_legacy_with_rule;
         nested.stored.views = std::mem::take(&mut self.stored.views);
         nested.stored.derived_name_columns = std::mem::take(&mut self.stored.derived_name_columns);
         let result = action(&mut nested);
@@ -251,9 +254,8 @@ impl Binder<'_> {
         let result = parse_query(text).and_then(|query| {
             self.bind_stored_syntax(item, &query, context, environment).or_else(|error| {
                 // A view that is valid only under the rules of an earlier release keeps the meaning that it had there.
-                let is_invalid = error.state.0.starts_with(b"42") || error.state == SqlState::FEATURE_NOT_SUPPORTED;
                 match parse_query_with_legacy_keys(text) {
-                    Ok(legacy) if is_invalid && legacy != query => {
+                    Ok(legacy) if is_invalid_query_error(&error) && legacy != query => {
                         self.bind_stored_syntax(item, &legacy, context, environment)
                     }
                     _ => Err(error),
@@ -280,6 +282,7 @@ impl Binder<'_> {
     ) -> SqlResult<View> {
         self.bind_nested(context, environment, |binder| {
             binder.stored.is_existing_view = true;
+            binder.stored.has_legacy_with_rule = true;
             let mut bound = binder.bind_typed_query(query)?;
             let types: Vec<_> = item.get_columns().iter().map(|column| column.scalar_type).collect();
             if bound.columns.len() != types.len() {
@@ -400,6 +403,11 @@ pub(crate) fn bind_in_environment(
     let context = BindContext { time_zone: environment.time_zone, ..BindContext::default() };
     let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
     Ok(binder.bind_stored_query(view, text, &context, environment)?.plan)
+}
+
+/// Returns whether `error` refuses the form of a query, unlike an exceeded limit or a cancellation.
+pub(super) fn is_invalid_query_error(error: &SqlError) -> bool {
+    error.state.0.starts_with(b"42") || error.state == SqlState::FEATURE_NOT_SUPPORTED
 }
 
 /// Binds the syntax of one default or `CHECK`.

@@ -105,7 +105,8 @@ impl Binder<'_> {
         }
         node =
             dependent.into_iter().fold(node, |node, (steps, predicates)| attach_steps(node, steps).filter(predicates));
-        let postponed = Postponement::extract_below_filters(&mut node);
+        let mut postponed = Postponement::extract_below_filters(&mut node);
+        self.extract_document_fields(&mut node, &mut postponed.steps)?;
         Ok(attach_steps(node, postponed.steps))
     }
 

@@ -12,6 +12,7 @@ use super::order::convert_to_positions;
 use super::query::{BoundQuery, find_key_indexes};
 use super::scope::{list_ids, rename_columns};
 use super::statement::to_result_columns;
+use super::stored::is_invalid_query_error;
 use super::table::check_columns;
 use super::upgrade::matches_search_path;
 use crate::BindContext;
@@ -19,9 +20,32 @@ use crate::ast::{Alias, CreateView, ObjectName, ViewOptions};
 use crate::logical::gate::gate_maintained_subqueries;
 use crate::logical::ties::remove_temporal_tie_breakers;
 use crate::optimizer::optimize;
+use crate::parser::parse_query_with_legacy_keys;
 
 impl Binder<'_> {
     pub(super) fn bind_create_view(&mut self, definition: &CreateView) -> SqlResult<Changes> {
+        match self.bind_view_definition(definition) {
+            Err(error) if is_invalid_query_error(&error) => self.bind_repeated_definition(definition).ok_or(error),
+            result => result,
+        }
+    }
+
+    /// Binds `definition` by the rules of earlier releases, if it repeats that of an existing view and keeps that view.
+    fn bind_repeated_definition(&mut self, definition: &CreateView) -> Option<Changes> {
+        let name = self.resolve_new_name(&definition.name).ok()?;
+        let (text, ..) = self.catalog.read_all().find_item(&name.schema, &name.item)?.get_view_parts()?;
+        if text != definition.query_sql {
+            return None;
+        }
+        let query = *parse_query_with_legacy_keys(text).ok()?;
+        self.stored.has_legacy_with_rule = true;
+        let changes = self.bind_view_definition(&CreateView { query, ..definition.clone() }).ok()?;
+        let defines_view =
+            |operation: &CatalogOp| matches!(operation, CatalogOp::CreateItem { .. } | CatalogOp::ReplaceView { .. });
+        (!changes.operations.iter().any(defines_view)).then_some(changes)
+    }
+
+    fn bind_view_definition(&mut self, definition: &CreateView) -> SqlResult<Changes> {
         let name = self.resolve_new_name(&definition.name)?;
         let options = &definition.options;
         let time_zone = options.time_zone.unwrap_or(self.context.time_zone);
@@ -52,7 +76,7 @@ impl Binder<'_> {
         if let Some(new_view) = new_view
             && let Some(existing) = self.find_typed_item(&qualified_name, kind.get_type())?
         {
-            self.check_item_ownership(existing)?;
+            self.check_item_owner(existing)?;
             if self.has_same_declaration(existing, &kind)
                 && self.has_same_meaning(existing, definition, &context, new_view)?
             {
@@ -156,6 +180,7 @@ impl Binder<'_> {
         let time_zone = if definition.is_materialized { environment.time_zone } else { context.time_zone };
         let context = BindContext { time_zone, ..context.clone() };
         let mut binder = Binder::new(self.catalog.create_nested(&context, &[]), &context, "");
+        binder.stored.has_legacy_with_rule = self.stored.has_legacy_with_rule;
         let (mut old, _) = binder.bind_view_query(definition, &context, &environment)?;
         old.plan.reset_unused_time_zones(binder.stored.has_instant_field);
         new.plan.reset_unused_time_zones(self.stored.has_instant_field);

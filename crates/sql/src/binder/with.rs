@@ -65,7 +65,7 @@ impl Binder<'_> {
                     frame_count: self.frames.len(),
                     // Earlier releases did not look into views and `VALUES`, and their definitions must stay valid.
                     is_volatile: node.has_scalar(ScalarExpr::is_volatile)
-                        || (!self.stored.is_existing_view && node.is_volatile()),
+                        || (!self.stored.has_legacy_with_rule && node.is_volatile()),
                 }
             } else {
                 let key = find_key_indexes(&node, &columns);

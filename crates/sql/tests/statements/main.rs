@@ -9,6 +9,7 @@ mod limits;
 mod load_errors;
 mod optimizer_growth;
 mod plans;
+mod postponed_subqueries;
 mod privileges;
 mod search_paths;
 mod stored_guards;

@@ -5,8 +5,10 @@ use tidemark_expr::RelationExpr;
 use tidemark_sql::Plan;
 
 use crate::Session;
+use crate::load_errors::replace_text;
 
 /// Returns the plan of a read of a view that has the columns and the inputs of `valid_query`, and the text `stored_query`.
+/// Asserts that a repetition of its statement changes nothing.
 fn bind_stored_view(valid_query: &str, stored_query: &str) -> RelationExpr {
     let mut session = Session::new();
     let Plan::Ddl(mut ddl) = session.bind_statement(&format!("CREATE VIEW v AS {valid_query}")).plan else {
@@ -16,6 +18,8 @@ fn bind_stored_view(valid_query: &str, stored_query: &str) -> RelationExpr {
     let ItemKind::View(view) = &mut **kind else { panic!("v is not a view") };
     view.query_sql = stored_query.to_owned();
     session.catalog.apply_all(&ddl.operations, session.catalog.get_version() + 1000).unwrap();
+    let repeated = session.bind_statement(&format!("CREATE OR REPLACE VIEW v AS {stored_query}")).plan;
+    assert!(matches!(repeated, Plan::Ddl(ddl) if ddl.operations.is_empty()), "{stored_query}");
     let Plan::Select(select) = session.bind_statement("TABLE v").plan else { panic!("TABLE has no SELECT plan") };
     select.relation
 }
@@ -80,4 +84,18 @@ fn a_stored_view_reads_a_correlated_volatile_with_query_twice() {
     let equivalent = format!("SELECT (SELECT count(*) FROM {subquery} a, {subquery} b) AS total FROM carriers c");
     Session::new().assert_error(&format!("CREATE VIEW v AS {stored}"), "0A000", "volatile");
     assert_eq!(bind_stored_view(&equivalent, &stored), bind_stored_view(&equivalent, &equivalent));
+}
+
+#[test]
+fn only_the_unchanged_statement_of_a_stored_view_has_legacy_keys() {
+    let mut session = Session::new();
+    session.execute("CREATE MATERIALIZED VIEW v AS SELECT note FROM notes GROUP BY ALL(note, shipment)").unwrap();
+    session.catalog = replace_text(&session.catalog, "BY ALL", "BY ROW");
+    let (query, stored) = ("SELECT note FROM notes GROUP BY ROW(note, shipment)", session.get_item("v").clone());
+    for command in ["CREATE OR REPLACE MATERIALIZED VIEW", "CREATE MATERIALIZED VIEW IF NOT EXISTS"] {
+        session.execute(&format!("{command} v AS {query}")).unwrap();
+        assert_eq!(*session.get_item("v"), stored);
+        session.assert_error(&format!("{command} w AS {query}"), "42803", "");
+    }
+    session.assert_error(&format!("CREATE OR REPLACE MATERIALIZED VIEW v (label) AS {query}"), "42803", "");
 }

@@ -44,6 +44,8 @@ async fn an_owner_needs_privileges_on_the_schema() {
         ("keeper", "CREATE INDEX ON yard.gates (name) -- fails"),
         ("keeper", "CREATE TABLE yard.lanes (id int PRIMARY KEY) -- fails"),
         ("keeper", "CREATE TABLE yard.lanes (id int)"),
+        ("keeper", "CREATE VIEW yard.limits AS SELECT 1 AS width"),
+        ("keeper", "CREATE OR REPLACE VIEW yard.limits AS SELECT 2 AS width"),
         ("keeper", "ALTER TABLE yard.gates ADD height int -- fails"),
         ("keeper", "GRANT SELECT ON yard.gates TO PUBLIC -- fails"),
         ("keeper", "DROP INDEX yard.by_id -- fails"),

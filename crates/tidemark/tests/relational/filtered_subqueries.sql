@@ -2,7 +2,11 @@ CREATE TABLE scans (id int PRIMARY KEY, is_valid bool, code text);
 CREATE TABLE docks (id int PRIMARY KEY, width int);
 INSERT INTO docks VALUES (7, 3), (8, 4);
 INSERT INTO scans VALUES (1, true, '7'), (2, false, 'x'), (3, NULL, 'y');
+CREATE TABLE lanes (id int PRIMARY KEY, terms jsonb);
+INSERT INTO lanes VALUES (1, '{"dock": 7, "rate": 1.0}'), (2, '{"dock": 7, "rate": 1.00}'), (4, '{}'), (9, '{"dock": "x"}');
 -- views: on
+SELECT id, w FROM (SELECT id, (SELECT (terms -> 'rate')::text FROM docks WHERE id = (terms ->> 'dock')::int) w FROM lanes) l JOIN scans USING (id);
+SELECT id, w FROM scans JOIN (SELECT id, (SELECT count(*) FROM docks WHERE id > (terms -> 'dock')::int) || (terms ->> 'rate') w FROM lanes) l USING (id);
 SELECT max((SELECT width FROM docks WHERE id = code::int)) FILTER (WHERE is_valid), count(*) FROM scans;
 SELECT bool_and(code::int IN (SELECT id FROM docks)) FILTER (WHERE code IN (SELECT id::text FROM docks)) FROM scans;
 SELECT id, sum((SELECT count(*) FROM docks WHERE id >= code::int)) FILTER (WHERE is_valid) OVER (ORDER BY id) FROM scans;
