@@ -14,8 +14,11 @@ grouping sets, so it seemed likely to have changed this. But 18.6 gives the resu
 Folding during binding would have merged distinct keys with one value, and so changed `GROUPING`. Calls that PostgreSQL declares stable
 are not folded.
 
-**Cost.** Such a key can no longer label a total through `coalesce`; `GROUPING` can. Tidemark records no stability of functions, so
+**Cost.** Such a key can no longer label a total through `coalesce`; `GROUPING` can.
+
+**Still open** (`stable_rollup_key_is_folded.py`). Tidemark records no stability of functions, so
 `constant_keys.rs` approximates it by names and types. It never folds a cast of a date, a timestamp, an interval, a record or an array,
-a function of a `timestamptz`, or a parameter, and it does fold `current_schema()` and `current_database()`.
+a function of a `timestamptz`, or a parameter, and it does fold what the binder has made a literal: `current_schema()`,
+`current_database()` and a cast of a literal. A key that only contains such a literal had PostgreSQL's result before the fix.
 
 **Test.** `a_key_that_folds_to_a_constant_keeps_its_value_inside_an_expression` (relational).
