@@ -17,7 +17,7 @@ The scenarios of eight seeds that failed at 0efc66b are pinned in `regressions.r
 My first small disk had 12 MiB. A reader of the change noticed that this was less pressure than the former constant 9 MiB, and 10 MiB then found C67.
 After its fix, seeds 103 and 275 still failed: their faults wait for `/readyz`, which is rightly 503 on a worker without room for its archives. Such faults
 first got the disk of 16 MiB. Odd seeds still do. Even ones keep 10 MiB, and accept incomplete history as the only reason for 503.
-That holds for duplicate processes, but not for corruption: 1 of 104 seeds with such a fault forced stayed full after it, so corruption always gets 16 MiB. At 0efc66b they ran on 9 MiB, where no archive was ever written.
+With such a fault forced, a worker stayed full in 1 of 104 seeds before the second fix of C67, and in none of 180 after it. At 0efc66b they ran on 9 MiB, where no archive was ever written.
 
 ## T13: fixes without a test
 

@@ -62,10 +62,8 @@ fn needs_disk_space(fault: &Fault, seed: u64) -> bool {
     use FaultKind::*;
     match fault.kind {
         Replacement | Restore => true,
-        // The worker keeps the corrupt files beside the new ones.
-        CorruptLog | CorruptCheckpoint => fault.target == Target::Ingest,
         // An ingest worker is ready only with its archives. Even seeds check the rest of its readiness.
-        DuplicateProcess | DuplicateOfPausedProcess | ForeignDirectory => {
+        CorruptLog | CorruptCheckpoint | DuplicateProcess | DuplicateOfPausedProcess | ForeignDirectory => {
             fault.target == Target::Ingest && !seed.is_multiple_of(2)
         }
         _ => false,
