@@ -9,3 +9,5 @@
 **Cost.** A local cluster gets fewer compute clusters only through a backup and a restore.
 
 **Test.** `a_restart_with_fewer_clusters_is_refused`.
+
+**A regression.** A tester of the fix found that a start that failed with a mistyped count made that count the minimum. It is now stored once the cluster serves.

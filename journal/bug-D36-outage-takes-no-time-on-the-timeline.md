@@ -23,3 +23,8 @@ by the first 65 s of an outage, and not at all while a coordinator survives it a
 
 **Tests.** `an_outage_takes_time_on_a_timeline_that_is_ahead_of_the_wall_clock` and the module's own. The rest is an expected failure in
 `tests/known_issues`: `clock_hides_outage.py D36`.
+
+**A regression.** A tester of the fix found that restarts still added the skew: the lead was measured against the last leader's clock and added to the next one's.
+With one clock 30 s slow, four restarts put `mz_now()` 120 s ahead of every clock. The state now keeps each leader's lead, and a restarted leader uses the lesser of its
+own and the last one. Only a coordinator that has never led uses another's, so constant skew is added at most once for each (`restarts_with_constant_skew_do_not_accumulate_a_lead`).
+The price is one more open case: a restarted leader misses an outage if the lead arose after it last led.

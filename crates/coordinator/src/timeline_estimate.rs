@@ -3,7 +3,7 @@
 //! Deadlines are timestamps, so an outage must take time on the timeline. The wall clock provides that only while the
 //! timeline is not ahead of it.
 
-use tidemark_repr::Timestamp;
+use tidemark_repr::{NodeId, Timestamp};
 use tokio::time::Instant;
 
 use crate::config::to_millis;
@@ -46,13 +46,21 @@ impl TimelineEstimate {
     }
 
     /// Returns the timestamp that the timeline of `state` would have reached without the outage.
-    pub(crate) fn estimate_timestamp(&self, state: &State, wall_clock_ms: u64, now: Instant) -> Timestamp {
+    pub(crate) fn estimate_timestamp(
+        &self,
+        state: &State,
+        leader: NodeId,
+        wall_clock_ms: u64,
+        now: Instant,
+    ) -> Timestamp {
         let measured = self.extrapolate_anchor(now).max(state.last_cut);
         if self.recovered_cut.is_some_and(|recovered_cut| recovered_cut < state.last_cut) {
             return measured;
         }
-        let by_wall_clock = wall_clock_ms + state.clock_lead_ms;
-        let outage_ms = if by_wall_clock + MAX_CLOCK_SKEW_MS < state.last_cut {
+        // The last leader's lead includes its skew from this clock, which must not be added at every restart.
+        let own_lead_ms = state.leader_clock_leads_ms.get(&leader).copied().unwrap_or(state.clock_lead_ms);
+        let by_wall_clock = wall_clock_ms + own_lead_ms.min(state.clock_lead_ms);
+        let outage_ms = if own_lead_ms == state.clock_lead_ms && by_wall_clock + MAX_CLOCK_SKEW_MS < state.last_cut {
             UNKNOWN_OUTAGE_MS
         } else {
             by_wall_clock.saturating_sub(state.last_cut).min(MAX_WALL_CLOCK_OUTAGE_MS)
@@ -61,10 +69,16 @@ impl TimelineEstimate {
     }
 }
 
-/// Returns how far `timestamp` is ahead of `wall_clock_ms`, if that differs from the replicated lead.
-pub(crate) fn find_clock_lead_change(state: &State, timestamp: Timestamp, wall_clock_ms: u64) -> Option<u64> {
+/// Returns how far `timestamp` is ahead of the `wall_clock_ms` of `leader`, if that differs from the replicated leads.
+pub(crate) fn find_clock_lead_change(
+    state: &State,
+    leader: NodeId,
+    timestamp: Timestamp,
+    wall_clock_ms: u64,
+) -> Option<(NodeId, u64)> {
     let lead_ms = timestamp.saturating_sub(wall_clock_ms);
-    (lead_ms.abs_diff(state.clock_lead_ms) > CLOCK_LEAD_TOLERANCE_MS).then_some(lead_ms)
+    let is_recorded = state.leader_clock_leads_ms.get(&leader) == Some(&state.clock_lead_ms);
+    (!is_recorded || lead_ms.abs_diff(state.clock_lead_ms) > CLOCK_LEAD_TOLERANCE_MS).then_some((leader, lead_ms))
 }
 
 #[cfg(test)]
@@ -78,7 +92,7 @@ mod tests {
 
     fn build_state() -> State {
         let mut state = State::default();
-        state.clock_lead_ms = find_clock_lead_change(&state, LAST_CUT, LAST_WALL_CLOCK_MS).unwrap();
+        state.clock_lead_ms = find_clock_lead_change(&state, NodeId(1), LAST_CUT, LAST_WALL_CLOCK_MS).unwrap().1;
         state.last_cut = LAST_CUT;
         State::decode(&state.encode().unwrap()).unwrap()
     }
@@ -90,8 +104,29 @@ mod tests {
         estimate.record_recovery(LAST_CUT);
         for (elapsed_ms, expected_ms) in [(14_000, 14_000), (3_600_000, 65_000), (-300, 0), (-60_000, 11_000)] {
             let wall_clock_ms = LAST_WALL_CLOCK_MS.saturating_add_signed(elapsed_ms);
-            assert_eq!(estimate.estimate_timestamp(&build_state(), wall_clock_ms, now), LAST_CUT + expected_ms);
+            assert_eq!(
+                estimate.estimate_timestamp(&build_state(), NodeId(1), wall_clock_ms, now),
+                LAST_CUT + expected_ms
+            );
         }
+    }
+
+    #[test]
+    fn restarts_with_constant_skew_do_not_accumulate_a_lead() {
+        let (mut state, mut leads_ms) = (State::default(), Vec::new());
+        for restart in 0..30 {
+            let (leader, time_ms) = (NodeId(restart % 3), LAST_WALL_CLOCK_MS + 500 * u64::from(restart));
+            let wall_clock_ms = time_ms - [0, 20_000, 700][leader.0 as usize];
+            let estimate =
+                TimelineEstimate::default().estimate_timestamp(&state, leader, wall_clock_ms, Instant::now());
+            state.last_cut = estimate.max(wall_clock_ms);
+            if let Some((_, lead_ms)) = find_clock_lead_change(&state, leader, state.last_cut, wall_clock_ms) {
+                state.clock_lead_ms = lead_ms;
+                state.leader_clock_leads_ms.insert(leader, lead_ms);
+            }
+            leads_ms.push(state.last_cut.saturating_sub(time_ms));
+        }
+        assert!(leads_ms[3..].iter().max() <= leads_ms[..3].iter().max(), "{leads_ms:?}");
     }
 
     #[test]
@@ -103,7 +138,7 @@ mod tests {
         let now = start + Duration::from_millis(17_010);
         estimate.record_cut(LAST_CUT, now);
         for wall_clock_ms in [0, LAST_WALL_CLOCK_MS, LAST_WALL_CLOCK_MS + 600_000] {
-            assert_eq!(estimate.estimate_timestamp(&build_state(), wall_clock_ms, now), LAST_CUT + 17_000);
+            assert_eq!(estimate.estimate_timestamp(&build_state(), NodeId(1), wall_clock_ms, now), LAST_CUT + 17_000);
         }
     }
 }

@@ -103,11 +103,16 @@ impl LocalCluster {
         std::fs::remove_file(supervisor::get_manifest_path(&directory)).ok();
         let path = get_deployment_path(&directory);
         let mut ports = PortAllocator::default();
-        let stored = prepare_deployment(&path, &options.topology, &mut ports)?;
+        let previous: Option<StoredCluster> = path.exists().then(|| files::read_json(&path)).transpose()?;
+        let previous_counts = previous.as_ref().map(|stored| stored.counts);
+        let stored = prepare_deployment(previous, &options.topology, &mut ports)?;
         let nodes = topology::list_nodes(stored.counts, &stored.deployment, &directory, options, &mut ports)?;
         let credentials = options.certificates_dir.as_deref().map(NodeCredentials::load).transpose()?;
         let scheme = if credentials.is_some() { "https" } else { "http" };
-        files::write_json(&path, &stored)?;
+        // The number of clusters cannot decrease, so a start that fails does not raise it.
+        let mut counts = stored.counts;
+        counts.clusters = previous_counts.unwrap_or(counts).clusters;
+        files::write_json(&path, &StoredCluster { counts, deployment: stored.deployment.clone(), ..stored })?;
 
         let mut supervisor =
             Supervisor::start(&directory, nodes.clone(), options.restart_delay, !stored.is_initialized);
@@ -156,9 +161,12 @@ impl LocalCluster {
     }
 }
 
-/// Reads or creates the deployment's identity, and adds this run's node counts and addresses.
-fn prepare_deployment(path: &Path, topology: &Topology, ports: &mut PortAllocator) -> anyhow::Result<StoredCluster> {
-    let previous: Option<StoredCluster> = path.exists().then(|| files::read_json(path)).transpose()?;
+/// Keeps or creates the deployment's identity, and adds this run's node counts and addresses.
+fn prepare_deployment(
+    previous: Option<StoredCluster>,
+    topology: &Topology,
+    ports: &mut PortAllocator,
+) -> anyhow::Result<StoredCluster> {
     let counts = NodeCounts::resolve(topology, previous.as_ref().map(|stored| stored.counts))?;
     let coordinator_addresses =
         (0..counts.coordinators).map(|_| ports.allocate_address(0, 0)).collect::<Result<_, _>>()?;

@@ -44,7 +44,7 @@ pub struct NodeCounts {
     ingest_workers: usize,
     #[serde(default)]
     serving_workers: u8,
-    clusters: usize,
+    pub(super) clusters: usize,
     workers_per_cluster: usize,
     replication_factor: usize,
 }

@@ -51,6 +51,12 @@ async fn a_restart_with_fewer_clusters_is_refused() {
     // SAFETY: `kill` has no memory preconditions.
     unsafe { libc::kill(supervisor.id().unwrap() as i32, libc::SIGTERM) };
     supervisor.wait().await.unwrap();
+    let failed_start =
+        build_up_command(&get_binary_path(), directory.path(), 4).arg("--set=compute.unknown=1").output();
+    assert!(!failed_start.await.unwrap().status.success());
     let output = tokio::time::timeout(TIMEOUT, build_up_command(&get_binary_path(), directory.path(), 2).output());
-    expect_failure(output.await.unwrap().unwrap(), "--clusters 2 would leave views without workers");
+    expect_failure(
+        output.await.unwrap().unwrap(),
+        "--clusters 2 would leave views without workers: this data directory has 3",
+    );
 }
