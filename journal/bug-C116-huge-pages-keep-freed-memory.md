@@ -22,4 +22,5 @@ kernel reports them as disabled, which fails at once without the fix.
 **Not done.** About 60 MiB of the compute worker are one page for each remaining row of the join. Copying the rows when their table shrinks would free
 them, but that cost is not amortized in bytes: a few large rows beside many small, changing ones would be copied again and again.
 
-**Cost.** Earlier runs ([plan-invalidation](plan-invalidation.md)) measured 10 % more CPU time on compute workers without huge pages.
+**Cost.** The main job needs 8 % more CPU time on the servers and 11 % less memory, measured together with other fixes (docs/benchmarks.md).
+Earlier runs of this setting alone ([plan-invalidation](plan-invalidation.md)) had 10 % more on compute workers.
