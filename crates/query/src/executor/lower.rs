@@ -454,11 +454,16 @@ impl Lowering<'_> {
         let &RelationExpr::Recursive { id, ref initial, ref step, is_distinct, with_ordinality } = plan else {
             return Err(SqlError::internal("the plan is not a recursion"));
         };
-        let limit = match find_prefix_length(plan, &limit_filter) {
-            Some(length) => Some(RowLimit { order: Vec::new(), limit: Some(length.clone()), offset: None }),
-            None => hints.limit.clone(),
-        };
-        let initial = self.lower_to_slot(initial, &Hints::default())?;
+        let prefix_limit = find_prefix_length(plan, &limit_filter).map(|length| RowLimit {
+            order: Vec::new(),
+            limit: Some(length.clone()),
+            offset: None,
+        });
+        // A prefix of a recursion with an empty step is a prefix of its first term.
+        let has_empty_step = matches!(&**step, RelationExpr::Values { rows, .. } if rows.is_empty());
+        let initial_limit = prefix_limit.clone().filter(|_| has_empty_step && !is_distinct);
+        let limit = prefix_limit.or_else(|| hints.limit.clone());
+        let initial = self.lower_to_slot(initial, &Hints { restriction: None, limit: initial_limit })?;
         let working = self.allocate_slot(&[initial], 0);
         self.bindings.insert(id, working);
         let first_step = self.steps.len();

@@ -120,10 +120,9 @@ impl PrefixJoin {
         let top_k = path.into_iter().fold(&mut plan, |operator, index| operator.list_inputs_mut().swap_remove(index));
         let RelationExpr::TopK { input, order, .. } = top_k else { unreachable!("the path does not end at a TopK") };
         if order.is_empty() {
-            // Without an order it would keep any rows. A recursion with an empty step numbers them as they are produced.
-            let (id, arity) = (LocalId(self.prefix_id.0 + 2), join.get_arity());
-            let (initial, step) = (Box::new(join), Box::new(RelationExpr::new_empty(arity)));
-            **input = RelationExpr::Recursive { id, initial, step, is_distinct: false, with_ordinality: true };
+            // Without an order it would keep any rows, so they are numbered as they are produced.
+            let arity = join.get_arity();
+            **input = wrap_in_recursion(join, LocalId(self.prefix_id.0 + 2), true);
             order.push(ColumnOrder::new_ascending(arity));
             *top_k = top_k.take().project((0..arity).collect());
         } else {
@@ -134,9 +133,14 @@ impl PrefixJoin {
 
     /// Returns the optimized plan that joins `factor` times as many input rows as the result needs.
     fn build_plan(&self, factor: i64) -> RelationExpr {
-        let Self { join, prefix_id, input, order, mut row_count, .. } = self.clone();
+        let Self { mut join, prefix_id, input, order, mut row_count, .. } = self.clone();
         let mut prefix_length = call_with_constant(resolve_integer_operator("*"), row_count.clone(), factor);
         [&mut row_count, &mut prefix_length].into_iter().for_each(ScalarExpr::fold);
+        if self.is_recursive() {
+            // The join produces its rows in the order of the result, so it can stop after `row_count` of them.
+            let joined_rows = wrap_in_recursion(join, LocalId(prefix_id.0 + 3), false);
+            join = build_prefix(joined_rows, Vec::new(), row_count.clone());
+        }
         let (result_id, arity) = (LocalId(prefix_id.0 + 1), join.get_arity());
         let result = RelationExpr::LocalGet { id: result_id, arity };
         let counts = RelationExpr::BinaryJoin {
@@ -156,6 +160,12 @@ impl PrefixJoin {
         let body = Box::new(RelationExpr::Let { id: result_id, value: Box::new(join), body });
         RelationExpr::Let { id: prefix_id, value: Box::new(build_prefix(input, order, prefix_length)), body }
     }
+}
+
+/// Returns a recursion with an empty step, which has the rows of `input` in the order of their production.
+fn wrap_in_recursion(input: RelationExpr, id: LocalId, with_ordinality: bool) -> RelationExpr {
+    let step = Box::new(RelationExpr::new_empty(input.get_arity()));
+    RelationExpr::Recursive { id, initial: Box::new(input), step, is_distinct: false, with_ordinality }
 }
 
 fn build_prefix(mut input: RelationExpr, order: Vec<ColumnOrder>, length: ScalarExpr) -> RelationExpr {

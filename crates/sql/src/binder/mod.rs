@@ -7,7 +7,6 @@ mod aggregate;
 mod catalog_function;
 mod collation;
 mod comparison;
-mod constant_keys;
 mod copy;
 mod ddl;
 mod expression;

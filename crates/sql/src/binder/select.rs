@@ -5,7 +5,6 @@ use tidemark_catalog::{RowOrder, check_column_count};
 use tidemark_expr::{ColumnOrder, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
-use super::constant_keys::fold_constant_key;
 use super::expression::derive_column_name;
 use super::grouping::{Grouping, SetKey, are_equal_without_marks};
 use super::order::convert_to_positions;
@@ -50,31 +49,6 @@ struct Projection<'a> {
     window_steps: Vec<Step>,
     having: Option<ScalarExpr>,
     having_steps: Vec<Step>,
-}
-
-impl Projection<'_> {
-    /// Replaces `key` with `constant`, except in the first output or sort key and in the window keys that consist of it.
-    fn replace_constant_key(&mut self, key: &SetKey, constant: &ScalarExpr) {
-        let is_key = |computed: &Computed<'_>| computed.value.expression.as_column() == Some(key.id);
-        let key_index = key.only_target.or_else(|| self.computed.iter().position(is_key));
-        let outputs = self.computed.iter_mut().enumerate().filter(|(index, _)| Some(*index) != key_index);
-        let mut scalars =
-            Vec::from_iter(outputs.map(|(_, output)| &mut output.value.expression).chain(&mut self.having));
-        for step in self.steps.iter_mut().chain(&mut self.window_steps).chain(&mut self.having_steps) {
-            match step {
-                Step::Window(window) => {
-                    let window_keys =
-                        window.order.iter_mut().map(|(scalar, _)| scalar).chain(&mut window.partition_key);
-                    scalars.extend(window_keys.filter(|scalar| scalar.as_column() != Some(key.id)));
-                    scalars.extend(window.functions.iter_mut().flat_map(|(_, function)| function.list_scalars_mut()))
-                }
-                _ => scalars.extend(step.list_scalars_mut()),
-            }
-        }
-        for scalar in scalars {
-            scalar.replace_columns(|id| if id == key.id { constant.clone() } else { ScalarExpr::Column(id) });
-        }
-    }
 }
 
 /// Returns the index of the target that `expression` in `clause` names, by position or by output name.
@@ -416,11 +390,6 @@ impl Binder<'_> {
         sets: &[ColumnSet],
         projection: &mut Projection<'_>,
     ) -> SqlResult<Vec<(ColumnId, ScalarExpr)>> {
-        for key in &self.get_frame().set_keys {
-            if let Some(constant) = fold_constant_key(&key.value.expression) {
-                projection.replace_constant_key(key, &constant);
-            }
-        }
         for (id, index) in keys.iter().filter_map(|key| Some((key.id, key.only_target?))) {
             projection.computed[index].value.expression = ScalarExpr::Column(id);
             self.untyped_values.remove(&projection.computed[index].id);

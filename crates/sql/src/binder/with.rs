@@ -183,6 +183,38 @@ impl Binder<'_> {
         Ok(Some((Node::Recursive(Box::new(recursive)), columns)))
     }
 
+    /// Keeps `node`, a further instance of the correlated query `name`, from repeating a volatile call. It fails if the rows
+    /// or their order depend on one. Otherwise each volatile column becomes an error, which is pruned unless it is read.
+    fn reject_volatile_reads(
+        &mut self,
+        name: &str,
+        node: Node,
+        mut columns: Vec<ScopeColumn>,
+    ) -> SqlResult<(Node, Vec<ScopeColumn>)> {
+        let error =
+            SqlError::unsupported(format_args!("a second reference to the volatile, correlated WITH query \"{name}\""));
+        let reads_volatile_call = |ids: &[ColumnId]| {
+            let mut copy = node.clone();
+            copy.mark_unread_calls(ids);
+            copy.is_volatile()
+        };
+        let mut sort_columns = Vec::new();
+        node.visit(&mut |node| {
+            if let Node::Unary { operator: Operator::Order(order), .. } = node {
+                sort_columns.extend(order.columns.iter().map(|item| item.column));
+            }
+        });
+        if reads_volatile_call(&sort_columns) {
+            return Err(error);
+        }
+        let mut errors = Vec::new();
+        for column in columns.iter_mut().filter(|column| reads_volatile_call(&[column.id])) {
+            column.id = self.allocate_column(true);
+            errors.push((column.id, ScalarExpr::Error(error.clone())));
+        }
+        Ok((node.map(errors), columns))
+    }
+
     /// Returns a new instance of the `WITH` query `name`, if one is visible.
     pub(super) fn instantiate_common_table(&mut self, name: &str) -> SqlResult<Option<(Node, Vec<ScopeColumn>)>> {
         let Some(index) = self.common_tables.iter().rposition(|table| table.name == name) else { return Ok(None) };
@@ -198,12 +230,7 @@ impl Binder<'_> {
                 Err(SqlError::unsupported(format_args!("a reference to the later WITH query \"{name}\""))
                     .with_hint("Define it before the queries that read it."))
             }
-            Definition::Correlated { is_volatile: true, .. } if self.common_tables[index].reference_count > 1 => {
-                Err(SqlError::unsupported(format_args!(
-                    "a second reference to the volatile, correlated WITH query \"{name}\""
-                )))
-            }
-            Definition::Correlated { table, is_recursive, frame_count, .. } => {
+            Definition::Correlated { table, is_recursive, frame_count, is_volatile } => {
                 let (inner_frames, later_tables) =
                     (self.frames.split_off(frame_count), self.common_tables.split_off(index));
                 let earlier_counts = self.list_reference_counts();
@@ -217,6 +244,9 @@ impl Binder<'_> {
                 self.frames.extend(inner_frames);
                 self.common_tables.extend(later_tables);
                 let node = if table.reference_count > 1 { node.keep_tie_breakers(&list_ids(&columns)) } else { node };
+                if is_volatile && self.common_tables[index].reference_count > 1 {
+                    return self.reject_volatile_reads(name, node, columns).map(Some);
+                }
                 Ok(Some((node, columns)))
             }
             Definition::WorkingRow { columns: working, has_nested_reader } => {

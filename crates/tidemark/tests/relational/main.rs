@@ -5,6 +5,7 @@ mod common;
 mod gated_views;
 mod template_comparison;
 mod tied_rows;
+mod volatile_with_queries;
 
 use std::path::Path;
 
@@ -164,8 +165,8 @@ async fn parameters_subqueries_and_rows_are_group_keys() {
 }
 
 #[tokio::test]
-async fn a_key_that_folds_to_a_constant_keeps_its_value_inside_an_expression() {
-    compare_script("constant_keys.sql").await;
+async fn a_limit_stops_the_join_of_a_finite_recursion() {
+    compare_script("limited_finite_recursions.sql").await;
 }
 
 #[tokio::test]

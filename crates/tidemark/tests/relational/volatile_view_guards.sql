@@ -17,3 +17,7 @@ SELECT id, (SELECT sum((SELECT count(token) FROM tokens WHERE id = n.body::int A
 SELECT id, CASE WHEN is_dock THEN (SELECT count(token) FROM tokens WHERE id = n.body::int) END FROM notes n;
 SELECT id, (SELECT count(token) FROM tokens WHERE n.id > 0 AND id = n.body::int) FROM notes n;
 SELECT id, (WITH w AS (SELECT width FROM tokens WHERE id >= n.id) SELECT sum(a.width) FROM w a, w b) FROM notes n;
+SELECT id, (WITH w AS (SELECT * FROM tokens WHERE id >= n.id) SELECT sum(a.width) FROM w a, w b) FROM notes n;
+SELECT id, (WITH w AS MATERIALIZED (SELECT * FROM tokens WHERE id >= n.id) SELECT count(*) FROM w a JOIN w b USING (id), w c) FROM notes n;
+SELECT id, (WITH w AS (SELECT * FROM tokens WHERE id >= n.id) SELECT sum(length(token)) FROM w WHERE width > (SELECT min(width) FROM w)) FROM notes n;
+SELECT id, (WITH w AS (SELECT * FROM tokens WHERE id >= n.id ORDER BY id) SELECT array_agg(width) FROM w WHERE EXISTS (SELECT * FROM w WHERE id = 2)) FROM notes n;

@@ -1,0 +1,20 @@
+CREATE TABLE docks (id int PRIMARY KEY, code text);
+CREATE TABLE slots (n int, code int);
+INSERT INTO docks SELECT g, (50 - g)::text FROM generate_series(1, 12) g;
+-- views: on
+SELECT n, code FROM slots;
+INSERT INTO slots VALUES (0, 0);
+-- views: off
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40) SELECT code FROM r JOIN docks ON id = n WHERE 7 / (n + id - 14) < 9 LIMIT 4;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40) SELECT code::int FROM r JOIN docks ON id = n WHERE 7 / (n + id - 14) < 9 LIMIT 4;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40) SELECT code FROM r JOIN docks ON id = n WHERE 7 / (n + id - 14) < 9 LIMIT 2 OFFSET 4;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40) SELECT code::int FROM r JOIN docks ON id = n WHERE 7 / (n + id - 14) < 9 LIMIT 2 OFFSET 4;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40) SELECT code::int FROM r JOIN docks ON id = n WHERE 7 / (n + id - 14) < 9 LIMIT 7;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40) SELECT count(*) FROM (SELECT FROM r JOIN docks ON id = n WHERE 7 / (n + id - 14) < 9 LIMIT 5) s;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40) SELECT code FROM r JOIN docks ON id = n LIMIT NULL OFFSET 9;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40) SELECT code FROM r JOIN docks ON id = n LIMIT 0;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40) SELECT code FROM r JOIN docks ON id = n LIMIT -1;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40) SELECT code FROM r JOIN docks ON id = n - 37 LIMIT 5;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40) SELECT 1 FROM r, docks LIMIT 30 OFFSET 5;
+INSERT INTO slots WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 40) SELECT n, code::int FROM r JOIN docks ON id = n WHERE 7 / (n + id - 14) < 9 LIMIT 5;
+TABLE slots;
