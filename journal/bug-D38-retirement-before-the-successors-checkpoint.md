@@ -11,7 +11,8 @@ In a group of three, members that were emptied in turn could be in that state to
 
 **Fix.** A replica is recoverable if its checkpoint and log have every cut that the coordinators have discarded.
 
-- A retirement ends only when a majority of the new members, and each one that runs, is recoverable.
+- A retirement ends only when a majority of the new members, and the successor if it runs, is recoverable. At first it waited
+  for each member that runs, which caused C144.
 - `/readyz` requires that too, and the entries that the peers had at the replica's start.
 - The coordinators keep no cuts for a replica that is down or 10,000 cuts behind. One that had them in memory never noticed, and on an idle
   log stayed unrecoverable. Each replica now asks which cuts are discarded, and takes a checkpoint if it lacks them. This part was found by

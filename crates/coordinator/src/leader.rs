@@ -515,6 +515,10 @@ impl WorkerHealth for ReportedHealth<'_> {
         self.monitor.are_replicas_recoverable(self.state, id, log)
     }
 
+    fn is_replica_complete(&self, node: NodeId, log: LogId) -> bool {
+        self.monitor.is_replica_complete(self.state, node, log)
+    }
+
     fn has_voters(&self, id: LogId, log: &LogDescriptor) -> bool {
         self.monitor.is_membership_confirmed(id, log)
     }

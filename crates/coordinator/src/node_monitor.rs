@@ -111,20 +111,36 @@ impl NodeMonitor {
     /// Returns whether a majority of the replicas of the log `id`, and each one that is up, has copied its history.
     pub(crate) fn is_history_complete(&self, metadata: &Metadata, id: LogId) -> bool {
         let Some(log) = metadata.logs.get(&id) else { return false };
-        let is_complete = |node| self.nodes.get(&node).is_some_and(|record| record.complete_histories.contains(&id));
+        let is_complete = |node| self.has_complete_history(node, id);
         log.replicas.iter().all(|node| is_complete(*node) || !is_up(metadata, *node))
             && has_majority(&log.replicas, |node| is_complete(node) && is_up(metadata, node))
     }
 
-    /// Returns whether a majority of `log.replicas`, and each one that runs, has stored the cuts that `state` has discarded.
+    fn has_complete_history(&self, node: NodeId, log: LogId) -> bool {
+        self.nodes.get(&node).is_some_and(|record| record.complete_histories.contains(&log))
+    }
+
+    /// Returns whether a majority of `log.replicas`, and the successor if it runs, has stored the cuts that `state` has
+    /// discarded. Another member may have a full disk, and then never stores them.
     pub(crate) fn are_replicas_recoverable(&self, state: &State, id: LogId, log: &LogDescriptor) -> bool {
-        let discarded = state.logs.get(&id).map_or(0, |cuts| cuts.compacted_through);
-        let is_recoverable = |node| self.get_recoverable_timestamp(node, id) >= discarded;
-        let is_running = |node| {
-            is_up(&state.metadata, node) && self.get_log_status(node, id).is_none_or(|status| !status.has_failed)
-        };
-        log.replicas.iter().all(|node| is_recoverable(*node) || !is_running(*node))
-            && has_majority(&log.replicas, |node| is_recoverable(node) && is_running(node))
+        let is_recoverable = |node| self.is_replica_recoverable(state, node, id);
+        log.replicas.last().is_some_and(|node| is_recoverable(*node) || !self.is_replica_running(state, *node, id))
+            && has_majority(&log.replicas, is_recoverable)
+    }
+
+    /// Returns whether the replica of `log` on `node` is recoverable and has copied the history of `log`.
+    pub(crate) fn is_replica_complete(&self, state: &State, node: NodeId, log: LogId) -> bool {
+        self.is_replica_recoverable(state, node, log) && self.has_complete_history(node, log)
+    }
+
+    /// Returns whether the replica of `log` on `node` runs and has stored the cuts that `state` has discarded.
+    fn is_replica_recoverable(&self, state: &State, node: NodeId, log: LogId) -> bool {
+        let discarded = state.logs.get(&log).map_or(0, |cuts| cuts.compacted_through);
+        self.is_replica_running(state, node, log) && self.get_recoverable_timestamp(node, log) >= discarded
+    }
+
+    fn is_replica_running(&self, state: &State, node: NodeId, log: LogId) -> bool {
+        is_up(&state.metadata, node) && self.get_log_status(node, log).is_none_or(|status| !status.has_failed)
     }
 
     fn get_recoverable_timestamp(&self, node: NodeId, log: LogId) -> Timestamp {

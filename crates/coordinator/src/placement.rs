@@ -35,6 +35,8 @@ pub(crate) trait WorkerHealth {
     fn are_archives_complete(&self, log: LogId) -> bool;
     /// Returns whether `log.replicas` can recover the log `id` without the checkpoint of a former member.
     fn are_replicas_recoverable(&self, id: LogId, log: &LogDescriptor) -> bool;
+    /// Returns whether the replica of `log` on `node` runs, can recover from its disk, and has copied the history.
+    fn is_replica_complete(&self, node: NodeId, log: LogId) -> bool;
     /// Returns whether a leader of the log `id` has confirmed that the present `log.replicas` are its committed voters.
     fn has_voters(&self, id: LogId, log: &LogDescriptor) -> bool;
 }
@@ -204,8 +206,13 @@ fn replace_log_replica(
     if !log.is_initialized || !has_majority(&voters, |node| is_up(metadata, node) && !health.has_failed(node, id)) {
         return None;
     }
-    let may_drain = log.retiring.is_empty() || !is_committed;
-    let is_draining = |node: &NodeId| may_drain && metadata.get_node(*node).is_some_and(|node| node.is_draining);
+    // A retirement can wait for the draining member itself. That member may leave if a majority is complete without it.
+    let may_drain = |leaving: NodeId| {
+        log.retiring.is_empty()
+            || !is_committed
+            || has_majority(&log.replicas, |node| node != leaving && health.is_replica_complete(node, id))
+    };
+    let is_draining = |node: &NodeId| metadata.get_node(*node).is_some_and(|node| node.is_draining) && may_drain(*node);
     let replaceable = log.replicas.iter().copied().skip(if is_committed { 0 } else { log.replicas.len() - 1 });
     let leaving =
         replaceable.clone().find(|node| health.is_lost(*node, id)).or(replaceable.clone().find(is_draining))?;

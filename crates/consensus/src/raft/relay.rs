@@ -20,7 +20,7 @@ pub async fn build_relayed_append(
     replica: &Replica,
     first_index: u64,
 ) -> anyhow::Result<Option<AppendEntriesRequest<Types>>> {
-    if replica.wal.get_error().is_none() {
+    if !replica.wal.is_unwritable() {
         return Ok(None);
     }
     let suffix = replica.wal.read_suffix(first_index).await?;

@@ -20,6 +20,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_repr::LogPosition;
@@ -27,6 +28,7 @@ use tidemark_runtime::fs;
 use tidemark_runtime::thread::{BlockingMutex, Condvar, JoinHandle};
 use tidemark_runtime::timing::RETRY_INTERVAL;
 use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 
 pub use self::frame::{decode_header_frame, encode_header_frame};
 use self::index::{LogIndex, Source};
@@ -42,6 +44,8 @@ use crate::disk_space::DiskSpace;
 
 /// The approximate limit on the entries of one read or one replication request.
 pub const READ_BATCH_BYTES: u64 = 4 << 20;
+/// A batch that takes this long counts as blocked. A candidate whose vote takes that long exceeds the election timeout.
+const BLOCKED_BATCH_DURATION: Duration = Duration::from_secs(2);
 
 /// The parameters of a replica's files.
 #[derive(Clone)]
@@ -79,6 +83,8 @@ struct Queue {
     batch: Batch,
     /// The entry bytes that are queued or being written.
     unsynced_bytes: u64,
+    /// When the writer took the batch that it is writing.
+    batch_start_time: Option<Instant>,
     is_closed: bool,
 }
 
@@ -172,6 +178,12 @@ impl Wal {
     /// Returns the error on which the writer is currently retrying.
     pub fn get_error(&self) -> Option<String> {
         self.error.lock().clone()
+    }
+
+    /// Returns whether the writer is retrying after an error, or its batch has taken `BLOCKED_BATCH_DURATION`.
+    pub fn is_unwritable(&self) -> bool {
+        let start_time = self.queue.lock().batch_start_time;
+        self.error.lock().is_some() || start_time.is_some_and(|time| time.elapsed() >= BLOCKED_BATCH_DURATION)
     }
 
     pub fn get_disk_space(&self) -> &Arc<DiskSpace> {
@@ -349,6 +361,7 @@ impl Wal {
         self.has_work.wait_while(&mut queue, |queue| {
             !queue.is_closed && queue.batch.records.is_empty() && queue.batch.callbacks.is_empty()
         });
+        queue.batch_start_time = Some(Instant::now());
         (!queue.is_closed).then(|| std::mem::take(&mut queue.batch))
     }
 
@@ -367,6 +380,7 @@ impl Wal {
     fn finish_batch(&self, batch: Batch) {
         let mut queue = self.queue.lock();
         queue.unsynced_bytes = queue.unsynced_bytes.saturating_sub(batch.byte_count);
+        queue.batch_start_time = None;
         drop(queue);
         batch.callbacks.into_iter().for_each(|callback| callback());
     }

@@ -1,11 +1,24 @@
 //! Restarts after which only a member that cannot lead holds the floor.
 
+use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::blocked_syncs::block_syncs;
 use crate::cluster::{Cluster, to_node_ids, wait_until};
 
 #[tokio::test]
 async fn the_entries_of_an_unwritable_member_are_copied_before_an_election() {
+    assert_election_after_disk_fault(Cluster::fail_next_segment).await;
+}
+
+#[tokio::test]
+async fn the_entries_of_a_member_whose_write_blocks_are_copied_before_an_election() {
+    assert_election_after_disk_fault(|cluster, node| block_syncs(&cluster.get_directory(node))).await;
+}
+
+/// `inject_fault` stops the writes of the floor's holder until the path that it returns is removed.
+async fn assert_election_after_disk_fault(inject_fault: fn(&Cluster, u32) -> PathBuf) {
     let mut cluster = Cluster::new(3);
     let election_timeout = std::mem::replace(&mut cluster.options.election_timeout, Duration::from_secs(2));
     cluster.start_members().await;
@@ -28,13 +41,15 @@ async fn the_entries_of_an_unwritable_member_are_copied_before_an_election() {
     cluster.block_requests(holder, diverged);
     cluster.block_requests(holder, emptied);
     cluster.start_members().await;
-    cluster.fail_next_segment(holder);
+    let fault_path = inject_fault(&cluster, holder);
     wait_until("the rejoin", || !cluster.groups[&diverged].get_status().voters.is_empty()).await;
     wait_until("the adopted term", || !cluster.list_files(emptied, "wal").is_empty()).await;
     cluster.unblock_requests();
     // The member with conflicting entries must copy the log.
     cluster.block_requests(emptied, holder);
     assert_ne!(cluster.wait_for_leader().await.leader.0, holder);
+    // `stop_node` joins the writer thread.
+    fs::remove_file(fault_path).unwrap();
     cluster.stop_node(holder).await;
     committed.extend(cluster.commit_entries(1).await);
     cluster.assert_replicated(&committed).await;

@@ -1,5 +1,6 @@
 //! Tests of groups over real sockets and directories.
 
+mod blocked_syncs;
 mod cluster;
 mod disks;
 mod duplicates;

@@ -125,6 +125,48 @@ fn a_member_retires_only_after_its_successor_has_stored_the_discarded_cuts() {
     assert_eq!(harness.get_log().retiring, []);
 }
 
+/// Returns a log whose cuts through the returned timestamp were discarded while its last member was down.
+fn start_with_unrecoverable_member() -> (Harness, [NodeId; 3], Timestamp) {
+    let (mut harness, [a, b, c]) = start_with_log();
+    harness.initialize_logs();
+    let through = harness.state.last_cut;
+    harness.lose_node(c);
+    [a, b].into_iter().for_each(|node| harness.report_status(node, through, None));
+    assert_eq!(harness.state.get_cut_history(LOG, 0), CutHistory::Compacted { through });
+    harness.silent.clear();
+    harness.report_status(c, 0, None);
+    (harness, [a, b, c], through)
+}
+
+#[test]
+fn an_unrecoverable_member_does_not_block_the_drain_of_another() {
+    let (mut harness, [a, b, _], through) = start_with_unrecoverable_member();
+    let spare = harness.register_node("d", Role::Ingest);
+    assert_eq!(harness.try_drain("a"), None);
+    harness.report_status(spare, through, None);
+    for (timestamp, expected) in [(through - 1, vec![a]), (through, vec![])] {
+        harness.report_status(b, timestamp, Some(harness.get_log().membership_version));
+        assert_eq!(harness.get_log().retiring, expected);
+    }
+}
+
+#[test]
+fn only_the_member_that_blocks_a_retirement_is_drained_during_it() {
+    for lacks_history in [false, true] {
+        let (mut harness, [a, b, c], through) = start_with_unrecoverable_member();
+        let [d, e, _] = ["d", "e", "f"].map(|name| harness.register_node(name, Role::Ingest));
+        harness.copying.extend(lacks_history.then_some(d));
+        assert_eq!(harness.try_drain("c"), None);
+        harness.report_status(d, if lacks_history { through } else { 0 }, None);
+        harness.report_status(a, through, Some(harness.get_log().membership_version));
+        for (name, expected) in [("b", (vec![a, b, d], vec![c])), ("d", (vec![a, b, e], vec![d, c]))] {
+            assert_eq!(harness.try_drain(name), None);
+            harness.run_for(600);
+            assert_eq!((harness.get_log().replicas, harness.get_log().retiring), expected);
+        }
+    }
+}
+
 #[test]
 fn a_new_log_includes_a_worker_that_is_down_only_beside_a_live_majority() {
     let (mut harness, [a, b, c]) = start_with_log();
