@@ -28,3 +28,7 @@ by the first 65 s of an outage, and not at all while a coordinator survives it a
 With one clock 30 s slow, four restarts put `mz_now()` 120 s ahead of every clock. The state now keeps each leader's lead, and a restarted leader uses the lesser of its
 own and the last one. Only a coordinator that has never led uses another's, so constant skew is added at most once for each (`restarts_with_constant_skew_do_not_accumulate_a_lead`).
 The price is one more open case: a restarted leader misses an outage if the lead arose after it last led.
+
+The next tester showed another: a leader whose clock is constantly 30 s behind the last one's misses 30 s of the outage, as it did before any fix. Using only its own lead
+would close that. I kept the lesser one: after an operator has corrected a slow clock, its stored lead would otherwise move the timeline ahead for good. Closing both needs each
+coordinator to store its present lead on its own disk, also as a follower. That is not tried.

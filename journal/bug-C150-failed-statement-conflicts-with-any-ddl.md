@@ -1,0 +1,13 @@
+# C150: a large transaction with a failed statement does not commit beside frequent DDL
+
+**Open. Found by** the tester of W91's fix, of which it is a regression.
+
+**How it shows.** An import of 500,000 rows skipped one malformed literal in a savepoint. With unrelated DDL every 0.2 s, all 8 attempts gave 40001.
+
+**Cause,** by reading. `validate_failed_statements` compiles the statement again and then requires that version of the whole catalog, from before the rows are sent
+until the cut.
+
+**Not tried.** The commit could validate again when only that condition has failed, or require only the relations and names that the failed compilation consulted.
+W91's fix stays, because without it such a transaction can commit in no serial order.
+
+**Test.** An expected failure in `tests/known_issues`: `import_with_bad_row_never_commits.py`.
