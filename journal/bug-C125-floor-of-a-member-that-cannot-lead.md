@@ -1,6 +1,6 @@
 # C125: two healthy members elect no leader, because their floor is an entry of the third
 
-**Found by** the `core3` tests.
+**Found by** the tester of the core.
 
 **How it showed.** A group restarts, and its former leader has one uncommitted entry more. That member then dies, or has a full disk.
 No write committed, both others were ready, and `force-rejoin` found nothing to override.

@@ -1,6 +1,6 @@
 # C126: after its executable is replaced, `tidemark up` stops when one node exits
 
-**Found by** the `operator3` tests.
+**Found by** the tester of the operator's tools.
 
 **Cause.** On Linux, `current_exe()` then ends in " (deleted)". The restart of an excluded ingest worker had the same call.
 

@@ -1,6 +1,6 @@
 # C127: `tidemark up` with fewer clusters serves, and the omitted cluster's views wait indefinitely
 
-**Found by** the `operator3` tests.
+**Found by** the tester of the operator's tools.
 
 **Cause.** The omitted workers are not drained, so they stay down and keep their cluster's views.
 

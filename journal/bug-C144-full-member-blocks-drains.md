@@ -1,6 +1,6 @@
 # C144: a member with a full disk blocks the drain of another, and then its own
 
-**Found by** the `review-o` tests. It is a regression of D38's fix.
+**Found by** a tester of the fixes. It is a regression of D38's fix.
 
 **How it showed.** One of three members had a full disk and was paused for 4 s. With two spares, the drain of another member timed out,
 and so did that of the full one. Both ended only after the full worker was killed.

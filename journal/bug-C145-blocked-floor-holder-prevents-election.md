@@ -1,6 +1,6 @@
 # C145: no leader is elected if the holder of the floor answers, but its fsync blocks
 
-**Found by** the `review-o` tests. It is a remainder of C125.
+**Found by** a tester of the fixes. It is a remainder of C125.
 
 **How it showed.** All members restarted, the former leader had one entry more, and its fsync blocked between the rejoin and the election.
 No write committed until that worker was killed.

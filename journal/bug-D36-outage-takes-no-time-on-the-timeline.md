@@ -1,6 +1,6 @@
 # D36: an outage expires no deadline while the timeline is ahead of the wall clock
 
-**Partly open. Found by** the `operator3` tests.
+**Partly open. Found by** the tester of the operator's tools.
 
 **How it showed.** A leader's clock had once been 2 minutes ahead. Later, a write that had given 40003 committed after an outage of 20 s and
 after a read without its row, so the documented retry stored it twice.

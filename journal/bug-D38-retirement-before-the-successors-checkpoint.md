@@ -1,6 +1,6 @@
 # D38: a drain ends, and a replica is ready, before that replica can recover from its disk
 
-**Found by** the `core3` tests.
+**Found by** the tester of the core.
 
 **How it showed.** With `--log-replicas=1`, the successor of a drained worker was killed just after the drain. No checkpoint existed
 anywhere, and the log's tables never answered again.

@@ -1,13 +1,13 @@
 # W84: after a rollback of all directories, the timeline issues the lost timestamps again
 
-**Partly open. Found by** the `core3` and `operator3` tests.
+**Partly open. Found by** the testers of the core and of the operator's tools.
 
 **How it showed.** With the timeline ahead of the wall clock, a resume from a lost time was accepted, and retracted rows that the subscriber never had.
 
 **Cause.** A lost time is recognized as a gap between two epochs, and a new leader continued at the copy's last cut.
 
-**Fix.** That of D36 leaves a gap of the wall time since the copy, up to 65 s. The script of `core3` uses a younger copy, and passes.
-That of `operator3` still fails: its clock returns by 2 minutes just as the coordinators stop, so both starts from the copy add the same 11 s.
+**Fix.** That of D36 leaves a gap of the wall time since the copy, up to 65 s. The first tester's script uses a younger copy, and passes.
+The second one's still fails: its clock returns by 2 minutes just as the coordinators stop, so both starts from the copy add the same 11 s.
 
 **What remains.** A position over 65 s after the copy, if the timeline is ahead by more than that, and almost any position if the clocks were set back
 since the copy, or rolled back with the disks.
