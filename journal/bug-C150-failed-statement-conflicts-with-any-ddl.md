@@ -10,4 +10,13 @@ until the cut.
 **Not tried.** The commit could validate again when only that condition has failed, or require only the relations and names that the failed compilation consulted.
 W91's fix stays, because without it such a transaction can commit in no serial order.
 
+**What each fix must handle,** by reading only.
+
+- Validating again is not enough by itself. After a refusal, `commit_across_logs` aborts the prepares, so the next attempt sends all rows again and conflicts for as long.
+  The validation would have to run between the prepares and the decision.
+- The binder's `CatalogCondition`s describe a statement that succeeded. `ItemPrivilege` can only require that a privilege is held, so it cannot guard a 42501.
+  `bind` also returns no lookups with an error.
+- A narrower fix could apply to a binder error whose `CatalogReader` never called `read_all`, found only tables and passed its privilege checks. It would require
+  the recorded conditions, `RequireRole`, and `RequireColumnCount` for each table. Other failures, and those after the transaction's own DDL, would keep `RequireVersion`.
+
 **Test.** An expected failure in `tests/known_issues`: `import_with_bad_row_never_commits.py`.
