@@ -88,7 +88,8 @@ impl Values {
 
     /// Sets `name` to `text`. A name with a dot belongs to the application and takes any text.
     pub fn set_text(&mut self, name: &str, text: &str) -> SqlResult<()> {
-        let stored_bytes: usize = self.texts.iter().map(|(name, text)| name.len() + text.len()).sum();
+        let other_texts = self.texts.iter().filter(|(other_name, _)| !other_name.eq_ignore_ascii_case(name));
+        let stored_bytes: usize = other_texts.map(|(name, text)| name.len() + text.len()).sum();
         if stored_bytes + name.len() + text.len() > MAX_SETTING_BYTES {
             let message = format!("settings exceed the limit of {MAX_SETTING_BYTES} bytes per session");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
@@ -244,6 +245,18 @@ mod tests {
         settings.reset_all();
         assert_eq!(settings.isolation, Isolation::BoundedStaleness { max_staleness_ms: 5000 });
         assert_eq!(settings.get_text("STATEMENT_TIMEOUT"), Ok("1500ms"));
+    }
+
+    #[test]
+    fn a_replaced_value_does_not_count_toward_the_size_limit() {
+        let mut settings = build_settings("");
+        for (name, letter) in [("request.claims", "a"), ("REQUEST.claims", "b")] {
+            let text = letter.repeat(MAX_SETTING_BYTES * 3 / 4);
+            settings.set_value(name, Some(&text), false).unwrap();
+            assert_eq!(settings.get_text("request.claims"), Ok(text.as_str()));
+        }
+        let error = settings.set_value("request.headers", Some(&"c".repeat(MAX_SETTING_BYTES / 4)), false).unwrap_err();
+        assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED);
     }
 
     #[test]
