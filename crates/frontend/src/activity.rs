@@ -195,7 +195,9 @@ impl SessionRegistry {
         let (metadata, own_id) = (self.node.control.get_metadata(), self.node.control.get_node_id());
         let mut calls = Vec::new();
         for peer in metadata.list_nodes(Role::Frontend) {
-            if peer.id != own_id && peer.status == NodeStatus::Up && is_selected(peer.id) {
+            // A frontend that is down for the coordinators may still have sessions. Lists omit it, or each would wait for a dead one.
+            let is_called = peer.status == NodeStatus::Up || matches!(request, PeerRequest::Signal { .. });
+            if peer.id != own_id && is_called && is_selected(peer.id) {
                 let (client, request) = (self.peers.get_client(&peer.address), request.clone());
                 calls.push(tokio::time::timeout(STATUS_TIMEOUT, async move { client.call(request).await }));
             }

@@ -2,7 +2,7 @@
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::common::query_rows;
+use crate::common::{query_rows, wait_until, wait_until_rows};
 use crate::deployment::{Deployment, insert_and_check_items};
 
 #[tokio::test]
@@ -84,4 +84,27 @@ async fn a_worker_joins_only_once_its_address_is_reachable() {
     assert_eq!(query_rows(&client, "SELECT name FROM tidemark.nodes WHERE role = 'compute'").await, ["compute-0"]);
     forwarder.set_target(&deployment.get_proxy("compute-1").get_target());
     deployment.wait_until_ready("compute-1").await;
+}
+
+#[tokio::test]
+async fn a_cancel_reaches_a_frontend_that_is_cut_off_from_the_coordinators() {
+    let mut deployment = Deployment::start(1, 1).await;
+    let forwarder = crate::proxy::Proxy::start().await;
+    forwarder.set_target(&deployment.get_proxy("coordinator-0").get_target());
+    deployment.coordinator_addresses[0] = forwarder.address.clone();
+    deployment.start_process("frontend-1", &[]).await;
+    let (operator, client) = (deployment.connect("frontend-0").await, deployment.connect("frontend-1").await);
+    let process_id = query_rows(&client, "SELECT pg_backend_pid()").await.remove(0);
+    query_rows(&client, "SET statement_timeout = 0").await;
+    forwarder.refuse_connections();
+    forwarder.close_open_connections();
+    wait_until_rows(&operator, "SELECT status FROM tidemark.nodes WHERE name = 'frontend-1'", &["down"]).await;
+
+    let statement = tokio::spawn(async move { client.batch_execute("SELECT count(*) FROM items").await });
+    wait_until(async || {
+        query_rows(&operator, &format!("SELECT pg_cancel_backend({process_id})")).await;
+        statement.is_finished().then_some(()).ok_or("the statement is still running".to_owned())
+    })
+    .await;
+    assert_eq!(statement.await.unwrap().unwrap_err().code().unwrap().code(), "57014");
 }
