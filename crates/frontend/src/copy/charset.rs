@@ -126,6 +126,13 @@ impl Charset {
 
     fn decode_unicode(self, bytes: &[u8]) -> Result<Cow<'_, str>, DecodeError> {
         let (text, mapping, has_errors) = self.mapping.decode(bytes);
+        // Every line ending of UTF-16 has a zero byte, so input without one may be any prefix of its lines.
+        if mapping != whatwg::UTF_8 && !bytes.contains(&0) {
+            let message = "the UTF-16 input has no line ending or delimiter, so it is empty or truncated";
+            let hint = "psql's \\copy truncates each line at its first zero byte. Convert the file to UTF-8.";
+            let cause = SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message).with_hint(hint);
+            return Err(DecodeError { preceding_line_count: 0, cause });
+        }
         if has_errors {
             let decoded_prefix = text.split(char::REPLACEMENT_CHARACTER).next().unwrap_or("");
             return Err(Self { name: mapping.name(), mapping }.report_invalid_sequence(decoded_prefix));

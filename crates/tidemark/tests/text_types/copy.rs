@@ -138,3 +138,23 @@ async fn an_exported_value_keeps_its_leading_byte_order_mark() {
         assert_eq!(load_rows(&client, "notes", options, &output).await.unwrap(), ["\u{feff}a"]);
     }
 }
+
+#[tokio::test]
+async fn utf16_lines_that_end_at_their_first_zero_byte_are_refused() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE cities (name text)").await;
+    let truncate_lines = |input: &[u8]| -> Vec<u8> {
+        let lines = input.split_inclusive(|byte| *byte == b'\n');
+        lines.flat_map(|line| line.iter().copied().take_while(|byte| *byte != 0)).collect()
+    };
+    for (encoding, encode_unit) in [("UTF16BE", u16::to_be_bytes as fn(u16) -> [u8; 2]), ("UTF16LE", u16::to_le_bytes)]
+    {
+        for (header, encoding) in [("\u{feff}name", "UTF8"), ("\u{feff}город", "UTF8"), ("name", encoding)] {
+            let input: Vec<u8> = format!("{header}\nOslo\nРига\n").encode_utf16().flat_map(encode_unit).collect();
+            let options = format!("FORMAT csv, HEADER, ENCODING '{encoding}'");
+            assert_eq!(load_rows(&client, "cities", &options, &input).await.unwrap(), ["Oslo", "Рига"]);
+            assert_eq!(load_rows(&client, "cities", &options, &truncate_lines(&input)).await, Err("22021".into()));
+        }
+    }
+}
