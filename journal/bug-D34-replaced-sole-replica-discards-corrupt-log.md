@@ -8,8 +8,9 @@ checkpoint to "recover from peers", and a repair of the bit no longer helped.
 **Fix.** While a sole member is replaced, neither it nor its successor has peers. The successor therefore also syncs its mark from the start (K2), which it did only
 after a restart.
 
-**Open.** While a log grows from one member to several, the first one counts the others before they have caught up. It cannot know more from a corrupt log.
-Its files are then renamed to `*.corrupt`, and not deleted.
+**A wrong guess.** This file listed an open part: while a log grows from one member to several, the first would count peers that have not caught up.
+No log grows. `--log-replicas` applies only to a new log, and the only change of `LogDescriptor::replicas` besides their order, `replace_log_replica`, exchanges one member
+for another, as it did in 0efc66b. So a target of several members has committed every entry on a majority of several. A future way to grow a log must revise `has_peers`.
 
 **Cost.** A successor with a corrupt log refuses to start, although its predecessor may still have the entries.
 

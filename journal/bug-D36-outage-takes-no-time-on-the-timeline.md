@@ -27,8 +27,20 @@ by the first 65 s of an outage, and not at all while a coordinator survives it a
 **A regression.** A tester of the fix found that restarts still added the skew: the lead was measured against the last leader's clock and added to the next one's.
 With one clock 30 s slow, four restarts put `mz_now()` 120 s ahead of every clock. The state now keeps each leader's lead, and a restarted leader uses the lesser of its
 own and the last one. Only a coordinator that has never led uses another's, so constant skew is added at most once for each (`restarts_with_constant_skew_do_not_accumulate_a_lead`).
-The price is one more open case: a restarted leader misses an outage if the lead arose after it last led.
+That left two cases: a restarted leader missed an outage if the lead arose after it last led, and, as the next tester showed, one whose clock is constantly 30 s behind
+the last leader's missed 30 s. Using only its own replicated lead would move the timeline ahead for good after an operator has corrected a slow clock.
 
-The next tester showed another: a leader whose clock is constantly 30 s behind the last one's misses 30 s of the outage, as it did before any fix. Using only its own lead
-would close that. I kept the lesser one: after an operator has corrected a slow clock, its stored lead would otherwise move the timeline ahead for good. Closing both needs each
-coordinator to store its present lead on its own disk, also as a follower. That is not tried.
+**Second fix** (`coordinator/src/clock_lead_file.rs`), which closes both. Each coordinator stores its present lead on its own disk, also as a follower.
+
+- It measures only after a cut that was made while its process ran, and from the least delayed cut. Replay stores nothing, and later lag changes nothing.
+- A failed write removes the stale file, logs a warning and is retried after 5 s. An absent or corrupt file selects the earlier rule.
+- The replicated leads stay, as that fallback and as a lower bound: they commit with their cut, and the file follows by up to 100 ms and an fsync.
+
+It costs two fsyncs per change of a lead, and no change of the format or protocol. A follower's slow clock that is corrected while it is down can now also
+add up to 65 s, once, if that node is elected before it sees a new cut.
+Tests: `a_restarted_follower_with_a_slow_clock_measures_the_whole_outage`, `a_coordinator_runs_with_a_corrupt_and_unwritable_clock_lead_file`
+and `stored_leads_measure_each_outage_exactly_under_constant_skew`.
+
+**What else remains.** A lead that the new leader could not store: at the first start after an upgrade, with a disk that refused the write, after a step just
+before the crash, or if its last process received every cut late. Its disk and clock then equal those of a node without that lead after a shorter outage, so no local rule
+can do better. Asking the other coordinators for their estimates would narrow this, but not close it, since a majority can be in that state. That is not built.

@@ -6,6 +6,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod clock_lead_file;
 mod config;
 mod copies;
 mod ddl_admission;
@@ -118,6 +119,8 @@ type CurrentTerm = Arc<RwLock<Option<Arc<LeaderTerm>>>>;
 /// Runs a coordinator until its Raft group fails or another process supersedes it.
 pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<()> {
     let shared = machine::SharedState::default();
+    let stored_lead_ms = clock_lead_file::read_lead_ms(&context.data_directory);
+    *shared.timeline.lock() = TimelineEstimate::new(stored_lead_ms);
     let (host, machine) = start_machine(&context, &config, shared.clone()).await?;
     let network = &context.network;
     let coordinator = Arc::new(Coordinator {
@@ -159,12 +162,14 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
     };
     let register = tidemark_runtime::spawn(register::serve_register(network.clone(), coordinator.clone(), describer));
     let group = coordinator.machine.get_group().clone();
+    let lead_writer = clock_lead_file::store_lead_changes(coordinator.clone(), context.data_directory, stored_lead_ms);
     tokio::select! {
         superseded = host.wait_until_superseded() => Err(superseded.into()),
         () = group.wait_until_closed() => {
             anyhow::bail!("the Raft group has stopped: {}", group.get_status().storage_error.unwrap_or_default())
         }
         result = register => result?,
+        result = tidemark_runtime::spawn(lead_writer) => result?,
         result = tidemark_runtime::spawn(follow_leadership(coordinator, current)) => result?,
     }
 }

@@ -17,7 +17,7 @@ const MAX_WALL_CLOCK_OUTAGE_MS: u64 = 65_000;
 const UNKNOWN_OUTAGE_MS: u64 = 11_000;
 /// A wall clock that is further behind that of the last cut says nothing about the outage.
 const MAX_CLOCK_SKEW_MS: u64 = 1000;
-/// Smaller changes of the clock lead are jitter, and are not replicated.
+/// Smaller changes of the clock lead are jitter, and are neither replicated nor stored.
 const CLOCK_LEAD_TOLERANCE_MS: u64 = 100;
 
 /// What one process has seen of the timeline.
@@ -27,9 +27,15 @@ pub(crate) struct TimelineEstimate {
     anchor: Option<(Timestamp, Instant)>,
     /// Later cuts were made while this process ran.
     recovered_cut: Option<Timestamp>,
+    /// How far the timeline was ahead of this node's wall clock when an earlier process last measured it.
+    stored_lead_ms: Option<u64>,
 }
 
 impl TimelineEstimate {
+    pub(crate) fn new(stored_lead_ms: Option<u64>) -> Self {
+        Self { stored_lead_ms, ..Self::default() }
+    }
+
     pub(crate) fn record_cut(&mut self, timestamp: Timestamp, now: Instant) {
         if timestamp > self.extrapolate_anchor(now) {
             self.anchor = Some((timestamp, now));
@@ -45,6 +51,11 @@ impl TimelineEstimate {
         self.anchor.map_or(0, |(timestamp, applied_at)| timestamp + to_millis(now - applied_at))
     }
 
+    /// Returns the timestamp at `now` by the monotonic clock, if `last_cut` was made while this process ran.
+    pub(crate) fn measure_timestamp(&self, last_cut: Timestamp, now: Instant) -> Option<Timestamp> {
+        (self.recovered_cut? < last_cut).then(|| self.extrapolate_anchor(now).max(last_cut))
+    }
+
     /// Returns the timestamp that the timeline of `state` would have reached without the outage.
     pub(crate) fn estimate_timestamp(
         &self,
@@ -53,19 +64,23 @@ impl TimelineEstimate {
         wall_clock_ms: u64,
         now: Instant,
     ) -> Timestamp {
-        let measured = self.extrapolate_anchor(now).max(state.last_cut);
-        if self.recovered_cut.is_some_and(|recovered_cut| recovered_cut < state.last_cut) {
-            return measured;
+        if let Some(timestamp) = self.measure_timestamp(state.last_cut, now) {
+            return timestamp;
         }
         // The last leader's lead includes its skew from this clock, which must not be added at every restart.
-        let own_lead_ms = state.leader_clock_leads_ms.get(&leader).copied().unwrap_or(state.clock_lead_ms);
-        let by_wall_clock = wall_clock_ms + own_lead_ms.min(state.clock_lead_ms);
-        let outage_ms = if own_lead_ms == state.clock_lead_ms && by_wall_clock + MAX_CLOCK_SKEW_MS < state.last_cut {
+        let own_lead_ms = state.leader_clock_leads_ms.get(&leader).copied();
+        let replicated_lead_ms = own_lead_ms.map(|lead_ms| lead_ms.min(state.clock_lead_ms));
+        // The replicated lead commits with its cut, so it covers a step that the file has missed.
+        let lead_ms = self.stored_lead_ms.max(replicated_lead_ms).unwrap_or(state.clock_lead_ms);
+        let is_lead_current =
+            self.stored_lead_ms.is_some() || own_lead_ms.is_none_or(|lead_ms| lead_ms == state.clock_lead_ms);
+        let by_wall_clock = wall_clock_ms + lead_ms;
+        let outage_ms = if is_lead_current && by_wall_clock + MAX_CLOCK_SKEW_MS < state.last_cut {
             UNKNOWN_OUTAGE_MS
         } else {
             by_wall_clock.saturating_sub(state.last_cut).min(MAX_WALL_CLOCK_OUTAGE_MS)
         };
-        measured.max(state.last_cut + outage_ms)
+        self.extrapolate_anchor(now).max(state.last_cut + outage_ms)
     }
 }
 
@@ -79,6 +94,13 @@ pub(crate) fn find_clock_lead_change(
     let lead_ms = timestamp.saturating_sub(wall_clock_ms);
     let is_recorded = state.leader_clock_leads_ms.get(&leader) == Some(&state.clock_lead_ms);
     (!is_recorded || lead_ms.abs_diff(state.clock_lead_ms) > CLOCK_LEAD_TOLERANCE_MS).then_some((leader, lead_ms))
+}
+
+/// Returns the lead that replaces `stored_lead_ms`, if that is absent or differs from `measured_lead_ms`.
+pub(crate) fn find_stored_lead_change(stored_lead_ms: Option<u64>, measured_lead_ms: u64) -> Option<u64> {
+    let is_accurate = |lead_ms: u64| lead_ms.abs_diff(measured_lead_ms) <= CLOCK_LEAD_TOLERANCE_MS;
+    // Stored jitter would move the timeline ahead of synchronized clocks at a restart.
+    (!stored_lead_ms.is_some_and(is_accurate)).then_some(if is_accurate(0) { 0 } else { measured_lead_ms })
 }
 
 #[cfg(test)]
@@ -127,6 +149,47 @@ mod tests {
             leads_ms.push(state.last_cut.saturating_sub(time_ms));
         }
         assert!(leads_ms[3..].iter().max() <= leads_ms[..3].iter().max(), "{leads_ms:?}");
+    }
+
+    #[test]
+    fn stored_leads_measure_each_outage_exactly_under_constant_skew() {
+        let (mut state, lags_ms) = (State::default(), [20_000, 0, 700]);
+        state.last_cut = LAST_CUT;
+        for restart in 1..30 {
+            let (leader, time_ms) = (NodeId((restart - 1) % 3), LAST_CUT + 12_000 * u64::from(restart));
+            let lag_ms = lags_ms[leader.0 as usize];
+            let estimate = TimelineEstimate::new(Some(lag_ms));
+            state.last_cut = estimate.estimate_timestamp(&state, leader, time_ms - lag_ms, Instant::now());
+            assert_eq!(state.last_cut, time_ms);
+            state.clock_lead_ms = lag_ms;
+            state.leader_clock_leads_ms.insert(leader, lag_ms);
+        }
+    }
+
+    #[test]
+    fn an_outage_takes_time_after_a_step_that_the_stored_lead_has_missed() {
+        let (mut state, estimate) = (build_state(), TimelineEstimate::new(Some(0)));
+        state.leader_clock_leads_ms.insert(NodeId(1), state.clock_lead_ms);
+        for (leader, expected_ms) in [(NodeId(1), 14_000), (NodeId(2), UNKNOWN_OUTAGE_MS)] {
+            let timestamp = estimate.estimate_timestamp(&state, leader, LAST_WALL_CLOCK_MS + 14_000, Instant::now());
+            assert_eq!(timestamp, LAST_CUT + expected_ms);
+        }
+    }
+
+    #[test]
+    fn replayed_cuts_give_no_measurement() {
+        let (mut estimate, now) = (TimelineEstimate::default(), Instant::now());
+        estimate.record_cut(LAST_CUT, now);
+        assert_eq!(estimate.measure_timestamp(LAST_CUT, now), None);
+        estimate.record_recovery(LAST_CUT);
+        assert_eq!(estimate.measure_timestamp(LAST_CUT, now), None);
+    }
+
+    #[test]
+    fn jitter_is_not_stored() {
+        assert_eq!(find_stored_lead_change(None, 8), Some(0));
+        assert_eq!(find_stored_lead_change(Some(5000), 5060), None);
+        assert_eq!(find_stored_lead_change(Some(5000), 4000), Some(4000));
     }
 
     #[test]
