@@ -3,7 +3,7 @@
 | Check | Now | What it found |
 |---|---|---|
 | T1, T2 | A simulated disk's free space follows its files. Disks of 16 MiB run with drains, restores, repartitioning and an exceeded budget, and disks of 10 MiB without them. | A new form of K19, and C67 |
-| T3 | One transaction reads all restored views. Temporal views and restored history are still unchecked. | |
+| T3 | One transaction reads all restored views, temporal ones included. Every retained relation is read at up to ten times through the backup's timestamp. | |
 | T5, T6 | Reads fail too. Slow leaders occur at every tick, and `CoordinatorPartition` with relays, where service must return without a new leader. | |
 | T7 | A temporal resume may get 72000 only after a fault, in an interval of 100 ms without a strict read. | |
 | T8 | Half of the seeds retain four stateless and temporal views. | |
@@ -18,6 +18,15 @@ My first small disk had 12 MiB. A reader of the change noticed that this was les
 After its fix, seeds 103 and 275 still failed: their faults wait for `/readyz`, which is rightly 503 on a worker without room for its archives. Such faults
 first got the disk of 16 MiB. Odd seeds still do. Even ones keep 10 MiB, and accept incomplete history as the only reason for 503.
 With such a fault forced, a worker stayed full in 1 of 104 seeds before the second fix of C67, and in none of 180 after it. At 0efc66b they ran on 9 MiB, where no archive was ever written.
+
+Three temporary bugs in `tidemark restore` each failed seed 11 with a forced restore, which passes without them. Omitting the rows of `alarms` failed the
+three temporal views, omitting the history gave 72000, and exchanging the archives of two views gave wrong rows.
+
+For T12, a temporary build applied the strict rule also from 300 ms after each recovery until the next fault, in the simulator only. It is not in the checker:
+a success of every session does not prove that leaders, replicas and views have stopped moving, and 150 seeds cannot exclude false alarms in thousands.
+
+A forced seed got 53000 before any fault with `--max-parked-peeks=16`. That is the documented answer to a 17th waiting peek, and nothing limits the sessions to 16.
+None of 59 ordinary seeds with that flag and a high load did so before its first fault, so the rule has no exception for it.
 
 ## T13: fixes without a test
 

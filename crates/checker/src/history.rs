@@ -179,6 +179,8 @@ pub struct History {
     pub constants: Constants,
     /// Read-only transactions, including the completed reads of failed ones.
     pub snapshots: Vec<Snapshot>,
+    /// Reads of restored deployments. Their timestamps have no real-time order with those of this deployment.
+    pub restored_snapshots: Vec<Snapshot>,
     /// Transactions that write.
     pub transactions: Vec<Transaction>,
     /// Increments that were not refused.

@@ -31,7 +31,7 @@ pub fn verify_history(history: &History) -> Vec<Violation> {
     let mut findings = Findings(history.violations.clone());
     let commits = transactions::resolve_commits(history, &mut findings);
     let model = transactions::replay_commits(history.constants.clone(), &commits, &mut findings);
-    for snapshot in list_snapshots(history) {
+    for snapshot in list_snapshots(history).chain(&history.restored_snapshots) {
         check_snapshot(snapshot, &model, &mut findings);
     }
     order::check_timestamp_order(history, &commits, &mut findings);

@@ -9,6 +9,7 @@ mod outdated_plans;
 mod plan_reuser;
 mod reader;
 mod report;
+mod restored;
 mod schema;
 mod session;
 mod subscriber;
@@ -30,7 +31,7 @@ pub use report::Report;
 use session::{Activity, Session, list_feed_buckets};
 
 use crate::gaps::{Gaps, Probe, find_longest_gap};
-use crate::history::{History, Promise, ReadMode, Snapshot, Span, Violation};
+use crate::history::{History, Promise, ReadMode, Violation};
 use crate::model::{ALARM_INTERVAL_MS, Constants, Query, Relation, Timestamp};
 use crate::verify::{count_features, verify_history, verify_incomplete_history};
 
@@ -270,19 +271,6 @@ impl Workload {
     /// Returns the name of the schema of the run.
     pub fn get_schema(&self) -> &str {
         &self.recorder.schema
-    }
-
-    /// Records the relations of another deployment, which must equal those of this one at `timestamp`.
-    pub async fn record_restored_state(&self, connection: &Connection, timestamp: Timestamp) -> Result<(), Failure> {
-        let now = self.get_elapsed();
-        let span = Span { session: self.recorder.activities.len(), started_at: now, finished_at: now };
-        let mut snapshot = Snapshot::new(span, ReadMode::Historical, timestamp, Vec::new());
-        connection.execute_sql("BEGIN READ ONLY").await?;
-        for relation in Relation::list_relations().filter(|relation| !Relation::TEMPORAL.contains(relation)) {
-            reader::extend_snapshot(connection, &mut snapshot, Query::for_relation(relation)).await?;
-        }
-        self.recorder.history.lock().snapshots.push(snapshot);
-        Ok(())
     }
 
     async fn record_final_state(&self) -> anyhow::Result<()> {

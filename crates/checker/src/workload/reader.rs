@@ -20,6 +20,14 @@ async fn query_sorted_rows(connection: &Connection, sql: &str) -> Result<Vec<Row
     Ok(rows)
 }
 
+/// Returns the sorted rows of `query` at `timestamp`, or the error of its view.
+pub async fn query_as_of(connection: &Connection, query: Query, timestamp: Timestamp) -> Result<QueryResult, Failure> {
+    match query_sorted_rows(connection, &format!("{} AS OF {timestamp}", query.format_sql())).await {
+        Err(failure) if failure.code == DivisionByZero::CODE => Ok(Err(DivisionByZero)),
+        rows => rows.map(Ok),
+    }
+}
+
 /// Sets the session's isolation `level`, and returns the mode of its reads.
 pub async fn set_isolation(connection: &Connection, level: &str) -> Result<ReadMode, Failure> {
     connection.execute_sql(&format!("SET transaction_isolation = '{level}'")).await?;
@@ -282,13 +290,8 @@ impl Session {
     }
 
     async fn read_as_of(&self, connection: &Connection, query: Query, timestamp: Timestamp) -> Result<(), Failure> {
-        let sql = format!("{} AS OF {timestamp}", query.format_sql());
-        let (span, rows) = self.measure_span(query_sorted_rows(connection, &sql)).await;
-        let result = match rows {
-            Err(failure) if failure.code == DivisionByZero::CODE => Err(DivisionByZero),
-            rows => Ok(rows?),
-        };
-        self.record_snapshot(Snapshot::new(span, ReadMode::Historical, timestamp, vec![(query, result)]));
+        let (span, result) = self.measure_span(query_as_of(connection, query, timestamp)).await;
+        self.record_snapshot(Snapshot::new(span, ReadMode::Historical, timestamp, vec![(query, result?)]));
         self.record_success();
         Ok(())
     }
