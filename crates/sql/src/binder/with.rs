@@ -1,5 +1,6 @@
 //! `WITH` queries. An uncorrelated one is computed once, however often it is read.
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use tidemark_catalog::RowOrder;
@@ -11,7 +12,8 @@ use super::order::convert_to_positions;
 use super::query::find_key_indexes;
 use super::scope::{ScopeColumn, list_ids, rename_columns};
 use crate::ast::{self, QueryBody, SetOperator, With};
-use crate::logical::{ColumnId, ColumnSet, Node, Operator, Recursive};
+use crate::logical::gate::has_scalar;
+use crate::logical::{ColumnId, ColumnSet, Lowering, Node, Operator, Recursive};
 
 /// A visible `WITH` query.
 pub(super) struct CommonTable {
@@ -24,8 +26,15 @@ pub(super) struct CommonTable {
 enum Definition {
     /// A shared plan. `key` and `order` hold indexes into its columns, which are `sources` inside the plan.
     Shared { id: LocalId, sources: Vec<ColumnId>, columns: Vec<Column>, key: Option<Vec<usize>>, order: RowOrder },
-    /// A correlated query, which is bound again at each reference in the first `frame_count` frames.
-    Correlated { table: Rc<ast::CommonTable>, is_recursive: bool, frame_count: usize, is_volatile: bool },
+    /// A correlated query, which is bound again at each reference in the first `frame_count` frames. `first_plans` holds the
+    /// indexes of the `shared_plans` that its first instance has added.
+    Correlated {
+        table: Rc<ast::CommonTable>,
+        is_recursive: bool,
+        frame_count: usize,
+        is_volatile: bool,
+        first_plans: Option<Range<usize>>,
+    },
     /// Inside the recursive term, one row of the previous iteration. With `has_nested_reader`, a `WITH` query of the term
     /// reads it. As in PostgreSQL, that query may then appear several times and at any position.
     WorkingRow { columns: Vec<ScopeColumn>, has_nested_reader: bool },
@@ -66,6 +75,7 @@ impl Binder<'_> {
                     // Earlier releases did not look into views and `VALUES`, and their definitions must stay valid.
                     is_volatile: node.has_scalar(ScalarExpr::is_volatile)
                         || (!self.stored.has_legacy_with_rule && node.is_volatile()),
+                    first_plans: None,
                 }
             } else {
                 let key = find_key_indexes(&node, &columns);
@@ -191,8 +201,7 @@ impl Binder<'_> {
         node: Node,
         mut columns: Vec<ScopeColumn>,
     ) -> SqlResult<(Node, Vec<ScopeColumn>)> {
-        let error =
-            SqlError::unsupported(format_args!("a second reference to the volatile, correlated WITH query \"{name}\""));
+        let error = build_second_reference_error(name);
         let reads_volatile_call = |ids: &[ColumnId]| {
             let mut copy = node.clone();
             copy.mark_unread_calls(ids);
@@ -215,6 +224,32 @@ impl Binder<'_> {
         Ok((node.map(errors), columns))
     }
 
+    /// Makes the volatile `shared_plans` from `start` on, which an instance of the correlated query at `index` has added, read
+    /// those of its first instance. Each instance binds the same text in the same scope, so their plans correspond by position.
+    fn reuse_volatile_plans(&mut self, index: usize, start: usize) -> SqlResult<()> {
+        let CommonTable { name, definition, .. } = &mut self.common_tables[index];
+        let Definition::Correlated { first_plans, .. } = definition else { return Ok(()) };
+        let Some(first_plans) = first_plans else {
+            *first_plans = Some(start..self.shared_plans.len());
+            return Ok(());
+        };
+        let (earlier_plans, added_plans) = self.shared_plans.split_at_mut(start);
+        for (position, (_, plan)) in added_plans.iter_mut().enumerate() {
+            if !has_scalar(plan, ScalarExpr::is_volatile) {
+                continue;
+            }
+            match earlier_plans[first_plans.clone()].get(position) {
+                Some((id, first)) if normalize_local_ids(first) == normalize_local_ids(plan) => {
+                    *plan = RelationExpr::LocalGet { id: *id, arity: plan.get_arity() };
+                }
+                // A stored definition must stay valid.
+                _ if self.stored.has_legacy_with_rule => {}
+                _ => return Err(build_second_reference_error(name)),
+            }
+        }
+        Ok(())
+    }
+
     /// Returns a new instance of the `WITH` query `name`, if one is visible.
     pub(super) fn instantiate_common_table(&mut self, name: &str) -> SqlResult<Option<(Node, Vec<ScopeColumn>)>> {
         let Some(index) = self.common_tables.iter().rposition(|table| table.name == name) else { return Ok(None) };
@@ -230,7 +265,8 @@ impl Binder<'_> {
                 Err(SqlError::unsupported(format_args!("a reference to the later WITH query \"{name}\""))
                     .with_hint("Define it before the queries that read it."))
             }
-            Definition::Correlated { table, is_recursive, frame_count, is_volatile } => {
+            Definition::Correlated { table, is_recursive, frame_count, is_volatile, .. } => {
+                let plan_count = self.shared_plans.len();
                 let (inner_frames, later_tables) =
                     (self.frames.split_off(frame_count), self.common_tables.split_off(index));
                 let earlier_counts = self.list_reference_counts();
@@ -243,6 +279,7 @@ impl Binder<'_> {
                 }
                 self.frames.extend(inner_frames);
                 self.common_tables.extend(later_tables);
+                self.reuse_volatile_plans(index, plan_count)?;
                 let node = if table.reference_count > 1 { node.keep_tie_breakers(&list_ids(&columns)) } else { node };
                 if is_volatile && self.common_tables[index].reference_count > 1 {
                     return self.reject_volatile_reads(name, node, columns).map(Some);
@@ -270,6 +307,17 @@ impl Binder<'_> {
             Definition::Incomplete => Err(build_recursion_error(name, "must appear in the second term of a UNION")),
         }
     }
+}
+
+/// Returns a copy of `plan` whose bindings are numbered in the order of their first occurrence.
+fn normalize_local_ids(plan: &RelationExpr) -> RelationExpr {
+    let mut copy = plan.clone();
+    Lowering::default().renumber_local_ids(&mut copy);
+    copy
+}
+
+fn build_second_reference_error(name: &str) -> SqlError {
+    SqlError::unsupported(format_args!("a second reference to the volatile, correlated WITH query \"{name}\""))
 }
 
 fn build_recursion_error(name: &str, requirement: &str) -> SqlError {

@@ -25,6 +25,11 @@ fn list_read_columns(root: &Node, outputs: &[ColumnId]) -> ColumnSet {
         Node::Unary { operator: Operator::Map(list), .. } => {
             list.iter().for_each(|(id, value)| operands.entry(*id).or_default().extend(value.list_columns()))
         }
+        Node::Union { inputs, columns } => {
+            for (id, source) in inputs.iter().flat_map(|(_, sources)| columns.iter().zip(sources)) {
+                operands.entry(*id).or_default().push(*source);
+            }
+        }
         _ => {
             pending.extend(node.list_scalars().into_iter().flat_map(ScalarExpr::list_columns));
             pending.extend(list_column_operands(node));
@@ -41,8 +46,7 @@ fn list_read_columns(root: &Node, outputs: &[ColumnId]) -> ColumnSet {
 /// Returns the input columns that `node` reads other than through its scalar expressions.
 fn list_column_operands(node: &Node) -> Vec<ColumnId> {
     match node {
-        Node::Leaf { .. } | Node::Join { .. } => Vec::new(),
-        Node::Union { inputs, .. } => inputs.iter().flat_map(|(_, columns)| columns).copied().collect(),
+        Node::Leaf { .. } | Node::Join { .. } | Node::Union { .. } => Vec::new(),
         Node::Recursive(recursive) => recursive.terms.iter().flat_map(|(_, columns)| columns).copied().collect(),
         Node::Unary { input, operator } => match operator {
             Operator::Distinct(columns) | Operator::NumberCopies { columns, .. } => columns.clone(),
