@@ -1,12 +1,11 @@
 # K30: leaked holds were never run at full size
 
-**Open. Found by** a review of the claims; a tester ran a smaller case.
+**Partly open. Found by** a review of the claims; a tester ran a smaller case, in which compute workers still grew after 12 minutes.
 
-**How it shows.** With 4,000 leaking sessions and 100,000 changes/s no node died in 12 minutes. Compute workers still grew slowly, and 60 s
-later workers held 1.25 to 2.3 times their earlier peak.
+**The full run.** `benchmarks/leaks.sh` ran once, with subscribers of a partitioned table among the leaks; docs/benchmarks.md has the figures. No node died and
+no answer was wrong. The growth that the tester saw does end: sampled once a minute, the compute workers of the rollups mix grew for 13 minutes and then stayed flat.
 
-**Cause.** Not isolated.
+**What remains.** Compute workers keep up to 1.85 times their memory 60 s after the leaks, and latency rises far above its limit during them. Neither cause is isolated.
+The run had 20 cores and a shared disk, so it does not separate the cost of the leaks from that of the other load. An earlier try beside a load average above 100 measured nothing.
 
-**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
-
-**Test.** None: no script shows it on one machine.
+**Test.** None: the run takes 85 minutes.
