@@ -11,6 +11,6 @@ failed with a hint to use `WIN1252`. PostgreSQL refuses both.
 Cyrillic header, which arrives as one skipped line, and a file without a mark under `ENCODING 'UTF16BE'`, of which nothing arrives.
 
 **Cost.** A UTF-16 file that is really empty, or is one unterminated value without a Latin character, is refused too: it has the same bytes.
-A big-endian file with neither a mark nor `ENCODING` still reaches any server, PostgreSQL included, as empty input.
+With neither a mark nor `ENCODING`, a truncated file of either byte order still loads no row under `HEADER`.
 
 **Test.** `utf16_lines_that_end_at_their_first_zero_byte_are_refused` (text_types).
