@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_repr::CollectionId;
 
 /// The value of a lookup. A dashboard's lookups share their exchanges, so each is valued as the last one, which saves the
-/// whole round trip. `journal/partition-cache.md` derives it.
+/// whole round trip. `journal/decisions/partition-cache.md` derives it.
 const BYTES_PER_LOOKUP: f64 = 60_000.0;
 /// The cost of following the upper of a collection that does not change.
 const PROGRESS_BYTES_PER_SECOND: f64 = 60_000.0;

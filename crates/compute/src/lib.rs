@@ -79,7 +79,7 @@ pub struct SchedulerConfig {
     #[arg(long, default_value_t = Duration::from_nanos(PoolConfig::default().max_foreground_work).into())]
     pub expensive_step_threshold: humantime::Duration,
     /// The priority of the threads for expensive steps, hydration and long scans. `idle` isolates the
-    /// other views best (journal/view-scheduling.md), but starves these on a saturated machine; use
+    /// other views best (journal/decisions/view-scheduling.md), but starves these on a saturated machine; use
     /// it where a core is always free.
     #[arg(long, default_value = "batch+10")]
     pub expensive_view_priority: ThreadPriority,

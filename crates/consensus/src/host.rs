@@ -26,7 +26,7 @@ use crate::transport::{Envelope, Request, Response, Transport};
 use crate::{Error, Group, GroupConfig, GroupId, IncarnationSource, Incarnations, Result};
 
 /// One commit passes through about ten small tasks. With a second thread, most hops between them wake
-/// that thread, which costs more than the task (journal/log-throughput.md).
+/// that thread, which costs more than the task (journal/decisions/log-throughput.md).
 const WORKER_THREAD_COUNT: usize = 1;
 
 /// Returns the current RPC address of a node. It is called for every request, so it must be cheap.

@@ -11,7 +11,7 @@
 //! rows that caused them.
 //!
 //! Timestamps are totally ordered and only the latest one is read, so operators keep their current
-//! state in hash tables and no history. `journal/dataflow-operators.md` compares this with
+//! state in hash tables and no history. `journal/decisions/dataflow-operators.md` compares this with
 //! differential dataflow.
 //!
 //! ```

@@ -3,7 +3,7 @@
 //! Only a few handshakes run at once, and further connections wait in the listen backlog. When
 //! thousands of clients connect together, the first sessions are therefore usable within
 //! milliseconds, instead of all at the end. A slow client occupies one of those few slots only
-//! briefly. `journal/reconnect-storms.md` has the measurements.
+//! briefly. `journal/decisions/reconnect-storms.md` has the measurements.
 
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};

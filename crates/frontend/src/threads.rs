@@ -11,7 +11,7 @@
 //! Nothing may compute for long on a session thread: before other work,
 //! a session [moves](move_task) its task, and it returns when its transaction ends. Its socket is
 //! registered with its thread after the first request and stays there, which is valid because every poll replaces the waker.
-//! `journal/session-threads.md` has the measurements.
+//! `journal/decisions/session-threads.md` has the measurements.
 
 use std::cell::Cell;
 use std::pin::Pin;
@@ -66,7 +66,7 @@ pub struct SessionThread {
     pub runtime: OwnedRuntime,
     pub destination: Destination,
     /// Serves reads that the cache answers. They have no peeks to send with the frontend's rounds, and a reply on
-    /// this thread saves them a wake-up (`journal/noisy-host.md`).
+    /// this thread saves them a wake-up (`journal/decisions/noisy-host.md`).
     pub oracle: OracleClient,
 }
 

@@ -45,7 +45,7 @@ pub struct Config {
     pub write_memory_limit_bytes: u64,
     /// The priority of the threads that validate writes and apply cuts: normal, batch, batch+N or idle.
     // `batch` lets readers preempt these threads. It is off because they are on the path of every
-    // acknowledgment; try it when reads wait for cores (journal/log-throughput.md).
+    // acknowledgment; try it when reads wait for cores (journal/decisions/log-throughput.md).
     #[arg(long, default_value = "normal")]
     pub log_thread_priority: ThreadPriority,
     /// The settings of the tables' indexes and history.

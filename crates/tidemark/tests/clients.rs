@@ -1,12 +1,10 @@
 //! Real PostgreSQL clients and the example programs. `tests/clients/run` installs and runs them.
 
-mod common;
-
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use common::{TestCluster, query_rows, wait_until_rows};
+use crate::common::{TestCluster, query_rows, wait_until_rows};
 
 fn get_repository_path(relative_path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(relative_path)

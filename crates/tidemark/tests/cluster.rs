@@ -1,10 +1,8 @@
 //! The life cycle of a local cluster, and its tools.
 
-mod common;
-
 use std::process::Command;
 
-use common::*;
+use crate::common::*;
 
 async fn read_timestamp(client: &tokio_postgres::Client) -> u64 {
     query_rows(client, "SELECT mz_now()").await[0].parse().unwrap()

@@ -1,10 +1,8 @@
 //! Views on compute workers: maintenance, temporal filters, rebuilds and isolation.
 
-mod common;
-
 use std::time::Duration;
 
-use common::{TestCluster, query_error, query_rows, wait_until_rows};
+use crate::common::{TestCluster, query_error, query_rows, wait_until_rows};
 use tokio_postgres::Client;
 
 const SINGLE_NODE_FLAGS: [&str; 4] =
@@ -220,7 +218,9 @@ async fn an_endless_step_blocks_neither_other_views_nor_its_own_drop() {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };
-    tokio::time::timeout(common::TIMEOUT, wait_until_idle).await.expect("the step of the dropped view still runs");
+    tokio::time::timeout(crate::common::TIMEOUT, wait_until_idle)
+        .await
+        .expect("the step of the dropped view still runs");
 }
 
 #[tokio::test]
@@ -247,6 +247,6 @@ async fn a_view_over_the_memory_limit_refuses_reads_and_recovers() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
-    tokio::time::timeout(common::TIMEOUT, wait_until_rebuilt).await.expect("the views are not rebuilt");
+    tokio::time::timeout(crate::common::TIMEOUT, wait_until_rebuilt).await.expect("the views are not rebuilt");
     assert_eq!(query_rows(&client, "SELECT * FROM doubled").await, ["6"]);
 }

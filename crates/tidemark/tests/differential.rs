@@ -1,8 +1,6 @@
 //! Random queries and TPC-H against a real PostgreSQL. Run them with `--ignored` where one is installed.
 
-mod common;
-
-use common::TestCluster;
+use crate::common::TestCluster;
 use tidemark_conformance::{Endpoints, ScratchPostgres, random, tpch};
 
 fn start_servers() -> (TestCluster, ScratchPostgres, Endpoints) {

@@ -1,9 +1,7 @@
 //! A transaction does not commit after the drop of a relation that it used.
 
-mod common;
-
-use common::proxied_frontend::ProxiedFrontend;
-use common::{TestCluster, query_error, query_integer, query_rows, wait_until};
+use crate::common::proxied_frontend::ProxiedFrontend;
+use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until};
 
 #[tokio::test]
 async fn a_commit_fails_after_a_view_that_it_read_was_replaced() {
@@ -111,7 +109,7 @@ async fn a_first_statement_uses_the_replacement_of_a_view_that_it_waited_for() {
     });
     let replace_views = async {
         let count_waiting = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid()";
-        common::wait_until_rows(&operator, count_waiting, &["4"]).await;
+        crate::common::wait_until_rows(&operator, count_waiting, &["4"]).await;
         query_rows(&operator, &format_views(20)).await;
         // A worker that resumed could still answer from the old view, which is correct too.
         worker.send_signal(libc::SIGKILL);
@@ -140,7 +138,7 @@ async fn a_repeated_first_read_keeps_the_access_mode_of_its_savepoint() {
     });
     let replace_view = async {
         let count_waiting = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = 'TABLE stock'";
-        common::wait_until_rows(&operator, count_waiting, &["2"]).await;
+        crate::common::wait_until_rows(&operator, count_waiting, &["2"]).await;
         query_rows(&operator, &format_view(200)).await;
         worker.send_signal(libc::SIGKILL);
     };

@@ -1,8 +1,6 @@
 //! The short fault suite: real processes under load, with every history checked.
 //! `tidemark-checker faults` runs the long one; see docs/reliability.md.
 
-mod common;
-
 use std::time::Duration;
 
 use tidemark_checker::harness::schedule::FaultKind::{self, *};
@@ -15,7 +13,7 @@ const SEED: u64 = 1;
 const FAULT_DURATION: Duration = Duration::from_secs(1);
 
 async fn check_schedule(schedule: &[Step]) {
-    let result = run_schedule(&RunOptions::new(common::get_binary_path(), SEED), schedule).await.unwrap();
+    let result = run_schedule(&RunOptions::new(crate::common::get_binary_path(), SEED), schedule).await.unwrap();
     assert!(result.report.violations.is_empty(), "{result}");
     assert_eq!(result.steps.len(), schedule.len());
 }

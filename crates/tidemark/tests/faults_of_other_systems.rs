@@ -1,10 +1,8 @@
 //! Defects that other streaming databases shipped. docs/reliability.md maps each to its test.
 
-mod common;
-
 use std::time::{Duration, Instant};
 
-use common::{TIMEOUT, TestCluster, query_error, query_integer, query_rows, wait_until_rows};
+use crate::common::{TIMEOUT, TestCluster, query_error, query_integer, query_rows, wait_until_rows};
 use tokio_postgres::{Client, NoTls};
 
 const SHORT_HISTORY: [&str; 2] = ["--set=coordinator.default-history=500ms", "--set=coordinator.resume-history=1s"];

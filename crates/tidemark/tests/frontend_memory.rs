@@ -1,9 +1,7 @@
 //! The limit on the memory of all statements of a frontend.
 
-mod common;
-
+use crate::common::{TestCluster, query_error, query_rows};
 use bytes::Bytes;
-use common::{TestCluster, query_error, query_rows};
 use futures::SinkExt;
 use tokio_postgres::Client;
 

@@ -2,9 +2,7 @@
 //! its views lag without bound, so a read that returns at all did not wait for them. The partition cache is off,
 //! because it would answer some of these reads.
 
-mod common;
-
-use common::{Node, TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
+use crate::common::{Node, TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
 use tokio_postgres::Client;
 
 const SCHEMA: [&str; 6] = [

@@ -1,10 +1,8 @@
 //! A large transaction conflicts only with writes of the rows that it has read, and a large statement commits despite them.
 
-mod common;
-
 use std::cell::Cell;
 
-use common::{TestCluster, query_error, query_integer, query_rows, wait_until};
+use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until};
 
 const SCHEMA: &str = "CREATE TABLE parcels (id int PRIMARY KEY, code int, weight int); CREATE INDEX ON parcels (code);
     INSERT INTO parcels SELECT n, n, 0 FROM generate_series(1, 60000) AS n";

@@ -1,14 +1,12 @@
 //! Durability and availability of the logs: restarts, bad disks, membership changes and limits.
 
-mod common;
-
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use common::{TIMEOUT, TestCluster, query_error, query_rows};
+use crate::common::{TIMEOUT, TestCluster, query_error, query_rows};
 use tokio::task::JoinHandle;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
@@ -66,13 +64,17 @@ async fn restart_node(cluster: &TestCluster, name: &str, change_disk: impl FnOnc
 async fn add_paused_worker(cluster: &TestCluster, name: &str) -> tokio::process::Child {
     let client = cluster.connect(0).await;
     let address = &query_rows(&client, "SELECT address FROM tidemark.nodes WHERE name = 'coordinator-0'").await[0];
-    let mut command = tokio::process::Command::new(common::get_binary_path());
+    let mut command = tokio::process::Command::new(crate::common::get_binary_path());
     command.args(["node", "--role=ingest", "--threads=1", "--http-listen=127.0.0.1:0"]);
     command.args(["--name", name, "--data-dir", name, "--join", address]);
     let process =
         command.current_dir(cluster.get_directory()).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
-    common::wait_until_rows(&client, &format!("SELECT status FROM tidemark.nodes WHERE name = '{name}'"), &["up"])
-        .await;
+    crate::common::wait_until_rows(
+        &client,
+        &format!("SELECT status FROM tidemark.nodes WHERE name = '{name}'"),
+        &["up"],
+    )
+    .await;
     // SAFETY: `kill` has no memory preconditions.
     unsafe { libc::kill(process.id().unwrap() as i32, libc::SIGSTOP) };
     process
@@ -251,7 +253,7 @@ async fn a_restarted_replica_waits_for_two_lost_peers_until_the_override() {
     restart_node(&cluster, restarted, |_| {}).await;
     let is_waiting = |(node, state): &(String, String)| node == restarted && state.starts_with("ingest-");
     wait_until("the replica waits for a peer", || list_replicas(&cluster).iter().any(is_waiting)).await;
-    common::http::HttpClient::new(&cluster.get_node(restarted).http_address)
+    crate::common::http::HttpClient::new(&cluster.get_node(restarted).http_address)
         .wait_for_response("/readyz", 503, "")
         .await;
     let arguments = ["force-rejoin", "--without", drained, "--without", "ingest-3"];
@@ -281,7 +283,7 @@ async fn a_log_survives_a_silent_member_and_the_restart_of_another() {
     // The resumed process can answer a probe before it reads its exclusion.
     let read_log = || std::fs::read_to_string(cluster.get_directory().join("logs/ingest-2.log")).unwrap();
     wait_until("the excluded process restarts", || read_log().contains("while it was silent; restarting")).await;
-    common::http::HttpClient::new(&excluded.http_address).wait_for_response("/readyz", 200, "ready").await;
+    crate::common::http::HttpClient::new(&excluded.http_address).wait_for_response("/readyz", 200, "ready").await;
     wait_until_replicated(&cluster).await;
     assert_eq!(cluster.get_node("ingest-2").pid, excluded.pid, "the excluded worker has exited");
     workload.stop_and_verify(&cluster).await;

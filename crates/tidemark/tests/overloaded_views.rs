@@ -1,9 +1,7 @@
 //! Views that cannot keep up come to count as lagging, and writes continue. `timeline/tests/overload.rs` checks how
 //! soon, in simulated time.
 
-mod common;
-
-use common::{TestCluster, query_integer, query_rows, wait_until_rows};
+use crate::common::{TestCluster, query_integer, query_rows, wait_until_rows};
 
 const PEER_COUNT: usize = 30;
 const SCHEMA: &str = "SET statement_timeout = '120s';

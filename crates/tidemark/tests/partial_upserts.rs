@@ -1,10 +1,8 @@
 //! `COPY ... WITH (CHANGES)` with a column list.
 
-mod common;
-
 use std::pin::pin;
 
-use common::{TestCluster, query_rows};
+use crate::common::{TestCluster, query_rows};
 use futures::SinkExt;
 use tokio_postgres::Client;
 
@@ -52,7 +50,7 @@ async fn constraints_hold_for_the_resulting_row() {
     query_rows(&client, "BEGIN").await;
     copy_changes(&client, "t (id, a)", "U,3,25").await.unwrap();
     copy_changes(&cluster.connect(0).await, "t (id, b)", "U,3,15").await.unwrap();
-    assert_eq!(common::query_error(&client, "COMMIT").await.0, "40001");
+    assert_eq!(crate::common::query_error(&client, "COMMIT").await.0, "40001");
     assert_eq!(query_rows(&client, "TABLE t ORDER BY id").await, ["1|9|10", "2|2|20", "3|3|15"]);
 }
 
@@ -121,7 +119,7 @@ async fn values_of_any_size_count_toward_the_row_limit() {
     let change = format!("U,1,{}", "x".repeat(2 << 20));
     copy_changes(&client, "t (id, b)", &change).await.unwrap();
     assert_eq!(copy_changes(&client, "t (id, c)", &change).await.unwrap_err(), "54000");
-    assert_eq!(common::query_error(&client, "UPDATE t SET c = b").await.0, "54000");
+    assert_eq!(crate::common::query_error(&client, "UPDATE t SET c = b").await.0, "54000");
 }
 
 #[tokio::test]

@@ -1,9 +1,7 @@
 //! The frontends' partition cache. One frontend writes, and the other reads. Every answer is checked, and the
 //! reader's metrics show which ones came from a copy.
 
-mod common;
-
-use common::{Node, TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
+use crate::common::{Node, TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
 use tokio_postgres::Client;
 
 const HIT_COUNT: &str = "tidemark_cache_lookups_total{outcome=\"hit\"}";

@@ -1,10 +1,8 @@
 //! Views that are split over the workers of their cluster.
 
-mod common;
-
 use std::collections::BTreeMap;
 
-use common::{TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
+use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
 use tokio_postgres::Client;
 
 const TOTALS: &str = "SELECT s.customer, count(*) AS scan_count, sum(e.weight) AS weight \

@@ -1,12 +1,10 @@
 //! Raw protocol messages: random pipelines against PostgreSQL's responses, and corrupt input.
 
-mod common;
-
 use std::io::{BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
 
-use common::{TIMEOUT, TestCluster, query_rows, wait_until, wait_until_rows};
+use crate::common::{TIMEOUT, TestCluster, query_rows, wait_until, wait_until_rows};
 use rand::prelude::*;
 use tidemark_conformance::ScratchPostgres;
 
@@ -260,9 +258,9 @@ fn an_autocommit_write_is_retried_if_close_and_flush_precede_its_sync() {
 async fn the_error_of_a_changed_result_type_names_the_routine_that_drivers_expect() {
     let cluster = TestCluster::start_small();
     let client = cluster.connect(0).await;
-    common::query_rows(&client, "CREATE TABLE gates (id int)").await;
+    crate::common::query_rows(&client, "CREATE TABLE gates (id int)").await;
     let statement = client.prepare("INSERT INTO gates VALUES (1) RETURNING *").await.unwrap();
-    common::query_rows(&client, "ALTER TABLE gates ADD COLUMN width int").await;
+    crate::common::query_rows(&client, "ALTER TABLE gates ADD COLUMN width int").await;
     let error = client.query(&statement, &[]).await.unwrap_err();
     assert_eq!(error.as_db_error().unwrap().routine(), Some("RevalidateCachedQuery"));
 }
@@ -271,19 +269,21 @@ async fn the_error_of_a_changed_result_type_names_the_routine_that_drivers_expec
 async fn an_interrupted_commit_shows_no_unpublished_timestamp() {
     let cluster = TestCluster::start_small();
     let (writer, reader) = (cluster.connect(0).await, cluster.connect(0).await);
-    common::query_rows(&writer, "CREATE TABLE gates (id int); CREATE MATERIALIZED VIEW open AS TABLE gates").await;
+    crate::common::query_rows(&writer, "CREATE TABLE gates (id int); CREATE MATERIALIZED VIEW open AS TABLE gates")
+        .await;
     let worker = cluster.get_node("compute-0");
     for _ in 0..4 {
         // Once the worker has kept up for a while, the publication of a cut waits about 100 ms for it.
-        common::query_rows(&writer, "TABLE open").await;
+        crate::common::query_rows(&writer, "TABLE open").await;
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-        common::query_rows(&writer, "BEGIN; INSERT INTO gates VALUES (1); SET LOCAL statement_timeout = 50").await;
+        crate::common::query_rows(&writer, "BEGIN; INSERT INTO gates VALUES (1); SET LOCAL statement_timeout = 50")
+            .await;
         worker.send_signal(libc::SIGSTOP);
         if let Err(error) = writer.simple_query("COMMIT").await {
             assert!(matches!(error.code().unwrap().code(), "40003" | "57014"), "{error:?}");
         }
-        let commit_timestamp = common::query_integer(&writer, "SHOW last_commit_timestamp").await;
-        assert!(commit_timestamp <= common::query_integer(&reader, "SELECT mz_now()").await);
+        let commit_timestamp = crate::common::query_integer(&writer, "SHOW last_commit_timestamp").await;
+        assert!(commit_timestamp <= crate::common::query_integer(&reader, "SELECT mz_now()").await);
         worker.send_signal(libc::SIGCONT);
     }
 }

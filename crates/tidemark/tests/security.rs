@@ -1,11 +1,9 @@
 //! Passwords, TLS and privileges of SQL clients.
 
-mod common;
-
 use std::process::Command;
 use std::sync::Arc;
 
-use common::{TIMEOUT, TestCluster, get_binary_path, query_error, query_rows};
+use crate::common::{TIMEOUT, TestCluster, get_binary_path, query_error, query_rows};
 use tokio_postgres::{Client, NoTls};
 use tokio_rustls::rustls::crypto::ring::kx_group;
 use tokio_rustls::rustls::{HandshakeKind, NamedGroup};
@@ -171,7 +169,7 @@ async fn tls_handshake_accepts_the_x25519_share_of_a_client_that_also_supports_p
     let acceptor = tidemark_frontend::load_acceptor(&certificate_path, &key_path).unwrap();
     let mut provider = Arc::unwrap_or_clone(tidemark_runtime::create_crypto_provider());
     provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
-    let connector = common::http::create_connector(&root_path, Arc::new(provider)).unwrap();
+    let connector = crate::common::http::create_connector(&root_path, Arc::new(provider)).unwrap();
     let (client, server) = tokio::io::duplex(1 << 16);
     let (client, _server) =
         tokio::try_join!(connector.connect("localhost".try_into().unwrap(), client), acceptor.accept(server)).unwrap();

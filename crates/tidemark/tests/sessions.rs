@@ -1,10 +1,8 @@
 //! Transactions, pipelines, settings, cursors, timeouts and limits, through a real cluster.
 
-mod common;
-
 use std::time::Duration;
 
-use common::{TestCluster, query_error, query_integer, query_rows, wait_until_rows};
+use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until_rows};
 use futures::{SinkExt, TryStreamExt};
 use tokio_postgres::{Client, NoTls};
 

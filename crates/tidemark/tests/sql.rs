@@ -1,10 +1,8 @@
 //! The scripts in `tests/sql`: compared with PostgreSQL, and mutated to fuzz the parser, binder and optimizer.
 
-mod common;
-
 use std::path::{Path, PathBuf};
 
-use common::TestCluster;
+use crate::common::TestCluster;
 use tidemark_catalog::Catalog;
 use tidemark_conformance::mutation::Mutator;
 use tidemark_conformance::{Endpoints, ScratchPostgres, scripts};

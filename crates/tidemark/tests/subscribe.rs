@@ -1,8 +1,6 @@
 //! `SUBSCRIBE` through cursors and `COPY`.
 
-mod common;
-
-use common::{TestCluster, query_error, query_rows, wait_until_rows};
+use crate::common::{TestCluster, query_error, query_rows, wait_until_rows};
 use futures::TryStreamExt;
 use tokio_postgres::{Client, NoTls};
 

@@ -1,9 +1,7 @@
 //! Writes that skip the oracle, on a frontend that has not heard of an acknowledged change.
 
-mod common;
-
-use common::proxied_frontend::ProxiedFrontend;
-use common::{TestCluster, query_integer, query_rows, wait_until};
+use crate::common::proxied_frontend::ProxiedFrontend;
+use crate::common::{TestCluster, query_integer, query_rows, wait_until};
 use futures::SinkExt;
 use tokio_postgres::Client;
 
@@ -105,7 +103,7 @@ async fn a_copy_commits_without_an_answer_of_the_oracle() {
         sink.finish().await
     };
     let unblock_after_commit = async {
-        common::wait_until_rows(&fixture.operator, "SELECT marker FROM loads WHERE id = 1", &["5"]).await;
+        crate::common::wait_until_rows(&fixture.operator, "SELECT marker FROM loads WHERE id = 1", &["5"]).await;
         fixture.frontend.set_link_blocked(0, false);
     };
     assert_eq!(tokio::join!(copy, unblock_after_commit).0.unwrap(), 1);

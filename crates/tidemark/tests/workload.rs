@@ -1,10 +1,8 @@
 //! The load driver with `--mix operations`, against real processes.
 
-mod common;
-
 use std::process::Command;
 
-use common::{TestCluster, get_binary_path};
+use crate::common::{TestCluster, get_binary_path};
 
 /// A load that a debug build carries on two cores. It outlasts the shortest window of a temporal view.
 const SMALL_LOAD: [&str; 5] =

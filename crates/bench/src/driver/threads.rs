@@ -16,7 +16,7 @@ impl SessionRuntimes {
     /// application processes would have.
     ///
     /// A shared epoll instance has one mutex, which serializes the connects and closes of a storm.
-    /// Without storms, sharing is cheaper by half a core. See `journal/reconnect-storms.md`.
+    /// Without storms, sharing is cheaper by half a core. See `journal/decisions/reconnect-storms.md`.
     pub(super) fn start_per_core() -> std::io::Result<Self> {
         let start_thread = |_| {
             let runtime = Builder::new_current_thread().enable_all().build()?;

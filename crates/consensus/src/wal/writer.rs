@@ -23,7 +23,7 @@ use super::{Batch, RETRY_INTERVAL, Wal};
 /// With smaller ones, the fsyncs of their creation would outnumber those of the batches.
 const MIN_SEGMENT_BYTES: u64 = 32 << 10;
 /// Small batches are written into a zero-filled region of this size, so that their `fdatasync`
-/// needs no file system journal commit (journal/consensus.md).
+/// needs no file system journal commit (journal/decisions/consensus.md).
 const PADDING_BYTES: usize = 256 << 10;
 /// Larger batches are not padded, because padding writes every byte twice.
 const MAX_PADDED_BATCH_BYTES: usize = 16 << 10;

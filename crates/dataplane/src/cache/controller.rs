@@ -68,7 +68,7 @@ impl CachedCollection {
 }
 
 /// Returns whether all replicas of `collection` are on the machine of `reader`. Between machines, every frontend would
-/// receive every change, and a prefetch costs a read no round trip. `journal/serving-copies.md` has the measurements.
+/// receive every change, and a prefetch costs a read no round trip. `journal/decisions/serving-copies.md` has the measurements.
 fn is_local(metadata: &Metadata, reader: NodeId, collection: CollectionId) -> bool {
     let own_host = metadata.get_node(reader).map(|node| node.get_host());
     let replicas = metadata.list_partitions(collection).flat_map(|partition| metadata.get_replicas(partition));

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a cached encoding is a function of its key alone, which is the changes themselves and
 //! everything that affects their format. So a subscriber receives only bytes that it would have
-//! produced itself, whatever its query and its privileges. `journal/subscriber-encoding.md` has the measurements.
+//! produced itself, whatever its query and its privileges. `journal/decisions/subscriber-encoding.md` has the measurements.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;

@@ -8,7 +8,7 @@
 //! A poll that exceeds [`PoolConfig::max_foreground_work`] continues in the background, and the task's next poll starts
 //! there. Dropping a task ends its computation at the end of the current quota.
 //!
-//! `journal/cpu-pool.md` has the alternatives and the measurements.
+//! `journal/decisions/cpu-pool.md` has the alternatives and the measurements.
 
 mod admission;
 mod slots;

@@ -18,10 +18,10 @@ pub(super) struct VersionRange {
 }
 
 /// The latest protocol version of this build. The tests of `tidemark-protocol` pin the bytes of its messages.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 /// The earliest protocol version of this build. A release that changes the result of any query must raise it above the
 /// versions of all earlier releases: the replicas of a view would diverge, and so would the rows of a subscriber.
-pub const MIN_PROTOCOL_VERSION: u32 = 3;
+pub const MIN_PROTOCOL_VERSION: u32 = 4;
 pub(super) const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: MIN_PROTOCOL_VERSION, max: PROTOCOL_VERSION };
 
 /// Returns a text that two builds share only if every query has the same result in both. The coordinators store it.

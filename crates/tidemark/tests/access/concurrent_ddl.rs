@@ -2,8 +2,8 @@
 
 use tokio_postgres::Client;
 
+use crate::access::{connect_as, fetch_result};
 use crate::common::{TestCluster, query_error, query_rows, wait_until_rows};
-use crate::{connect_as, fetch_result};
 
 const GATE_SCHEMA: &str = "CREATE TABLE ticks (id int); CREATE MATERIALIZED VIEW gate AS TABLE ticks;
     GRANT SELECT ON gate TO PUBLIC";

@@ -2,8 +2,8 @@
 
 use tidemark_conformance::ScratchPostgres;
 
+use crate::access::{assert_same_results, connect_as, connect_to};
 use crate::common::{TestCluster, query_error, query_integer, query_rows};
-use crate::{assert_same_results, connect_as, connect_to};
 
 const LIST_TABLES: &str = "SELECT tablename FROM pg_tables WHERE schemaname = 'public' ORDER BY 1";
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tokio_postgres::Client;
 
+use crate::access::{connect_as, fetch_result};
 use crate::common::{TestCluster, query_integer, query_rows};
-use crate::{connect_as, fetch_result};
 
 /// Queries for the first invoice. The second one is hidden.
 const DEFINITIONS: [&str; 4] = [

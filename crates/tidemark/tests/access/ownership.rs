@@ -2,8 +2,8 @@
 
 use tidemark_conformance::ScratchPostgres;
 
+use crate::access::{assert_same_results, connect_as, connect_to};
 use crate::common::TestCluster;
-use crate::{assert_same_results, connect_as, connect_to};
 
 /// Runs each statement as its role on both servers. `builder` is a member of `keeper`, which owns `yard.gates`.
 async fn compare_statements(statements: &[(&str, &str)]) {

@@ -2,8 +2,8 @@
 
 use tokio_postgres::NoTls;
 
+use crate::access::connect_to;
 use crate::common::{TestCluster, query_rows, restore_backup};
-use crate::connect_to;
 
 fn format_url(cluster: &TestCluster, credentials: &str) -> String {
     cluster.get_url(0).replace("postgres@", &format!("{credentials}@"))

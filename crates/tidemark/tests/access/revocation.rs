@@ -1,8 +1,8 @@
 //! An acknowledged `REVOKE` applies to the next statement of an open transaction.
 
+use crate::access::{connect_as, connect_to};
 use crate::common::proxied_frontend::ProxiedFrontend;
 use crate::common::{TestCluster, query_error, query_rows};
-use crate::{connect_as, connect_to};
 
 const SCHEMA: &str = "CREATE ROLE clerk LOGIN; GRANT CREATE ON SCHEMA public TO clerk;
     CREATE TABLE wages (id int PRIMARY KEY, amount text); INSERT INTO wages VALUES (1, '5'), (2, 'secret');

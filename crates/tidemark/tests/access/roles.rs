@@ -3,8 +3,8 @@
 use futures::SinkExt;
 use tidemark_conformance::ScratchPostgres;
 
+use crate::access::{assert_denied, assert_same_results, connect_as, connect_to};
 use crate::common::{TestCluster, query_error, query_integer, query_rows};
-use crate::{assert_denied, assert_same_results, connect_as, connect_to};
 
 #[tokio::test]
 async fn a_session_of_a_dropped_role_does_not_act_as_a_later_role_of_its_name() {

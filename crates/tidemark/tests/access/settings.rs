@@ -7,8 +7,8 @@ use std::process::{Child, Command, Stdio};
 use tidemark_conformance::ScratchPostgres;
 use tokio_postgres::Client;
 
+use crate::access::{assert_same_results, connect_to};
 use crate::common::{TestCluster, query_error, query_rows, wait_until};
-use crate::{assert_same_results, connect_to};
 
 const SHOW_ISOLATION: &str = "SHOW transaction_isolation";
 

@@ -2,9 +2,9 @@
 
 use serde_json::Value;
 
+use crate::access::connect_as;
 use crate::common::http::HttpClient;
 use crate::common::{TestCluster, query_rows, wait_until, wait_until_rows};
-use crate::connect_as;
 
 /// Relations with a condition that selects their statistics of `salaries` and `payroll`.
 const STATISTICS: [&str; 8] = [

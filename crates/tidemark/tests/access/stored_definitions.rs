@@ -2,8 +2,8 @@
 
 use tidemark_conformance::ScratchPostgres;
 
+use crate::access::{assert_same_results, connect_to};
 use crate::common::{TestCluster, query_error, query_rows};
-use crate::{assert_same_results, connect_to};
 
 const SCANS: &str = "CREATE TABLE scans (id int PRIMARY KEY, at timestamptz);
     INSERT INTO scans VALUES (1, '2024-09-30 20:00Z'), (2, '2024-10-01 02:00Z'), (4, '2024-10-15 12:00Z')";

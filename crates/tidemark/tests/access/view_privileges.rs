@@ -2,8 +2,8 @@
 
 use tokio_postgres::Client;
 
+use crate::access::{assert_denied, connect_as, fetch_result};
 use crate::common::{TestCluster, query_rows, wait_until_rows};
-use crate::{assert_denied, connect_as, fetch_result};
 
 /// The role `customer` gets views of its own invoices. The memo of another customer's is not a number.
 const INVOICES: &str = "CREATE USER customer;

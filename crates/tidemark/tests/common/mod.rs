@@ -1,5 +1,4 @@
 //! A real local cluster for end-to-end tests.
-#![allow(dead_code, reason = "each test binary uses a part of this module")]
 
 pub mod http;
 pub mod proxied_frontend;

@@ -4,11 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use crate::common::{TestCluster, query_error, query_rows, wait_until_rows};
-use crate::format_1::{TOPOLOGY, extract_archive_directory, extract_directory};
+use crate::disk_format::format_1::{TOPOLOGY, extract_archive_directory, extract_directory};
 
 /// Renames a function, also in one query, and a plan node in the format 1 snapshot in `directory`, and updates its checksums.
 fn rename_stored_symbols(directory: &Path) {
-    let path = crate::list_files(directory, "snapshot").remove(0);
+    let path = crate::disk_format::list_files(directory, "snapshot").remove(0);
     let mut bytes = fs::read(&path).unwrap();
     let encode_checksum = |bytes: &[u8]| postcard::to_stdvec(&crc32fast::hash(bytes)).unwrap();
     let old_checksum = encode_checksum(&bytes);

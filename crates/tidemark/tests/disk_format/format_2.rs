@@ -4,7 +4,7 @@
 //! and those of `fixtures/format-2/history.sql`: archives, an added column and partitioned views. They never change.
 
 use crate::common::{TestCluster, query_error, query_integer, query_rows};
-use crate::format_1::{TOPOLOGY, check_objects, extract_archive_directory};
+use crate::disk_format::format_1::{TOPOLOGY, check_objects, extract_archive_directory};
 
 pub const ARCHIVE: &str = "../format-2/files.tar.gz";
 const EXPECTED_FILE: &str = "../format-2/expected.tsv";

@@ -7,7 +7,7 @@ use std::process::Stdio;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::common::{TestCluster, get_binary_path, query_rows, reserve_address};
-use crate::format_1::{TOPOLOGY, extract_directory};
+use crate::disk_format::format_1::{TOPOLOGY, extract_directory};
 
 #[tokio::test]
 async fn only_the_owner_can_read_the_replicas_in_an_existing_directory() {
@@ -17,7 +17,7 @@ async fn only_the_owner_can_read_the_replicas_in_an_existing_directory() {
     query_rows(&client, "INSERT INTO t SELECT n FROM stops, generate_series(1, 50) n WHERE id = 1").await;
     for replica in ["coordinator-0/coordinator", "ingest-0/logs/0", "ingest-0/logs/3"] {
         let directory = cluster.get_directory().join(replica);
-        let files = ["wal", "snapshot"].map(|extension| crate::list_files(&directory, extension)).concat();
+        let files = ["wal", "snapshot"].map(|extension| crate::disk_format::list_files(&directory, extension)).concat();
         assert!(!files.is_empty());
         for path in files.iter().chain([&directory]) {
             assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", path.display());

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use crate::common::http::HttpClient;
 use crate::common::{TestCluster, query_rows, wait_until};
-use crate::list_files;
+use crate::disk_format::list_files;
 
 /// Pauses the node `name`, calls `change_files`, and waits until another process has replaced the node's.
 async fn restart_node(cluster: &TestCluster, name: &str, change_files: impl FnOnce()) {

@@ -5,7 +5,7 @@ use std::path::Path;
 use tokio::process::{Child, Command};
 
 use crate::common::{TestCluster, get_binary_path, query_error, query_rows, wait_until_rows};
-use crate::format_1::{check_deployment, connect_as, extract_directory};
+use crate::disk_format::format_1::{check_deployment, connect_as, extract_directory};
 
 fn spawn_restore(cluster: &TestCluster, backup_directory: &Path) -> Child {
     let mut command = Command::new(get_binary_path());

@@ -7,8 +7,8 @@ use serde_json::{Value, json};
 use tidemark_repr::{Datum, Row, RowBatch};
 
 use crate::common::{TestCluster, query_error, query_integer, query_rows};
-use crate::format_1::{TOPOLOGY, extract_archive_directory};
-use crate::format_2::ARCHIVE;
+use crate::disk_format::format_1::{TOPOLOGY, extract_archive_directory};
+use crate::disk_format::format_2::ARCHIVE;
 
 fn run_tool(cluster: &TestCluster, command: &str, backup_directory: &Path) {
     let output = cluster.run_tool(&[command, backup_directory.to_str().unwrap()]);

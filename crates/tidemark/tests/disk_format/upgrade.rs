@@ -4,7 +4,7 @@ use tidemark_conformance::ScratchPostgres;
 use tokio_postgres::NoTls;
 
 use crate::common::{TestCluster, format_rows, query_error, query_integer, query_rows};
-use crate::format_1::{TOPOLOGY, extract_archive_directory, extract_directory};
+use crate::disk_format::format_1::{TOPOLOGY, extract_archive_directory, extract_directory};
 
 async fn compare_corrected_views(cluster: &TestCluster) {
     let (client, reference) = (cluster.connect(0).await, ScratchPostgres::start().unwrap());

@@ -3,7 +3,7 @@
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::common::{query_rows, wait_until, wait_until_rows};
-use crate::deployment::{Deployment, insert_and_check_items};
+use crate::fencing::deployment::{Deployment, insert_and_check_items};
 
 #[tokio::test]
 async fn a_log_leader_that_accepts_no_connection_is_replaced() {
@@ -74,7 +74,7 @@ async fn a_host_is_reached_at_its_second_address() {
 #[tokio::test]
 async fn a_worker_joins_only_once_its_address_is_reachable() {
     let mut deployment = Deployment::start(1, 1).await;
-    let forwarder = crate::proxy::Proxy::start().await;
+    let forwarder = crate::fencing::proxy::Proxy::start().await;
     forwarder.refuse_connections();
     deployment.start_process("compute-1", &["--advertise", &forwarder.address]).await;
     deployment.wait_for_log_line("compute-1", "check --advertise").await;
@@ -89,7 +89,7 @@ async fn a_worker_joins_only_once_its_address_is_reachable() {
 #[tokio::test]
 async fn a_cancel_reaches_a_frontend_that_is_cut_off_from_the_coordinators() {
     let mut deployment = Deployment::start(1, 1).await;
-    let forwarder = crate::proxy::Proxy::start().await;
+    let forwarder = crate::fencing::proxy::Proxy::start().await;
     forwarder.set_target(&deployment.get_proxy("coordinator-0").get_target());
     deployment.coordinator_addresses[0] = forwarder.address.clone();
     deployment.start_process("frontend-1", &[]).await;

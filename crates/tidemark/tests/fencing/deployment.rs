@@ -14,7 +14,7 @@ use tokio_postgres::{Client, NoTls};
 
 use crate::common::http::HttpClient;
 use crate::common::{get_binary_path, query_rows, wait_until};
-use crate::proxy::Proxy;
+use crate::fencing::proxy::Proxy;
 
 struct Process {
     child: Child,

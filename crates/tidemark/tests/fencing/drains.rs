@@ -1,7 +1,7 @@
 //! Drains of ingest workers that are silent or dead.
 
 use crate::common::{query_rows, reserve_address, wait_until};
-use crate::deployment::{Deployment, insert_and_check_items};
+use crate::fencing::deployment::{Deployment, insert_and_check_items};
 
 async fn require_tool(deployment: &Deployment, arguments: &[&str]) -> String {
     let output = deployment.run_tool("frontend-0", arguments).await;

@@ -1,6 +1,6 @@
 //! Two processes that run as one node.
 
-use crate::deployment::{Deployment, insert_and_check_items};
+use crate::fencing::deployment::{Deployment, insert_and_check_items};
 
 const SUPERSEDED: &str = "was superseded";
 

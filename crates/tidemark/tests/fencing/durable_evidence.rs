@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use crate::common::{compile_preloaded_library, query_rows};
-use crate::deployment::{Deployment, insert_and_check_items};
+use crate::fencing::deployment::{Deployment, insert_and_check_items};
 
 const LOST_CUTS: &str = "the coordinators have lost cuts";
 
@@ -58,7 +58,7 @@ async fn a_sole_coordinator_refuses_a_destroyed_last_batch_after_a_power_loss() 
 
     let directory = deployment.get_path("coordinator-0").join("coordinator");
     discard_unsynced_contents(&directory.join("wal.synced"));
-    let path = crate::power_loss::find_file(&directory, "wal").unwrap();
+    let path = crate::fencing::power_loss::find_file(&directory, "wal").unwrap();
     let mut bytes = fs::read(&path).unwrap();
     let offset = bytes.windows(NAME.len()).position(|window| window == NAME.as_bytes()).unwrap();
     bytes[offset..].fill(0);

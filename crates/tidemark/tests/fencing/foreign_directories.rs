@@ -1,7 +1,7 @@
 //! Data directories of another deployment or node.
 
 use crate::common::query_rows;
-use crate::deployment::{Deployment, insert_and_check_items};
+use crate::fencing::deployment::{Deployment, insert_and_check_items};
 
 #[tokio::test]
 async fn a_directory_of_another_deployment_is_refused_in_every_role() {

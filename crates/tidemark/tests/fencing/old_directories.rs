@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use crate::common::{query_error, query_rows, wait_until};
-use crate::deployment::{Deployment, insert_and_check_items};
+use crate::fencing::deployment::{Deployment, insert_and_check_items};
 
 const LOST_CUTS: &str = "the coordinators have lost cuts";
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio_postgres::Client;
 
 use crate::common::{query_integer, wait_until};
-use crate::deployment::Deployment;
+use crate::fencing::deployment::Deployment;
 
 const OUTAGE_MS: i64 = 3000;
 /// Exceeds the precision of the replicated clock lead.

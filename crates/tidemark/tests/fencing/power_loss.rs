@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use crate::common::query_rows;
-use crate::deployment::Deployment;
+use crate::fencing::deployment::Deployment;
 
 const NOTE: &str = "the last acknowledged write";
 

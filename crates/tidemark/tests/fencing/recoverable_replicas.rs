@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::common::{compile_preloaded_library, query_rows, wait_until};
-use crate::deployment::{Deployment, insert_and_check_items};
+use crate::fencing::deployment::{Deployment, insert_and_check_items};
 
 /// Each is one cut. Together they are too few for an entry with cuts, and more than elections add.
 const INSERT_COUNT: usize = 40;

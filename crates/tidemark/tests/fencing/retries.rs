@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 
 use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
-use crate::deployment::Deployment;
+use crate::fencing::deployment::Deployment;
 
 #[tokio::test]
 async fn a_write_that_timed_out_starts_no_further_attempt() {

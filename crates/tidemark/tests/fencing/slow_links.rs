@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::common::wait_until;
-use crate::deployment::{Deployment, insert_and_check_items};
+use crate::fencing::deployment::{Deployment, insert_and_check_items};
 
 #[tokio::test]
 async fn writes_commit_at_a_round_trip_of_400_ms() {

@@ -3,8 +3,8 @@
 use std::fs;
 
 use crate::common::{query_rows, wait_until};
-use crate::deployment::{Deployment, insert_and_check_items};
-use crate::power_loss::find_file;
+use crate::fencing::deployment::{Deployment, insert_and_check_items};
+use crate::fencing::power_loss::find_file;
 
 const SCHEMA: &str = "CREATE TABLE parts (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 2";
 

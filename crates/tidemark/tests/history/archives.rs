@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use crate::common::query_error;
-use crate::*;
+use crate::history::*;
 
 const QUERIES: &[&str] = &[
     "SELECT * FROM totals ORDER BY dock",

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use crate::*;
+use crate::history::*;
 
 /// Kills `name` and waits for its next process, which has neither logs nor history.
 async fn replace_disk(cluster: &TestCluster, name: &str) {
@@ -62,7 +62,7 @@ async fn check_backup_during_outage(replica_count: usize) {
 pub async fn assert_backup_waits(cluster: TestCluster, client: &Client, paused_worker: &str, reads: &RecordedReads) {
     wait_for_status(client, paused_worker, "down").await;
     let directory = tempfile::tempdir().unwrap();
-    let mut command = tokio::process::Command::new(common::get_binary_path());
+    let mut command = tokio::process::Command::new(crate::common::get_binary_path());
     command.arg("backup").arg(directory.path()).arg("--data-dir").arg(cluster.get_directory());
     let mut backup = command.kill_on_drop(true).spawn().unwrap();
     // A backup that does not wait for the worker ends within this time.

@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use crate::common::query_error;
-use crate::*;
+use crate::history::*;
 
 const BUDGET_BYTES: f64 = 1e6;
 const BUDGET_FLAGS: [&str; 2] =
@@ -77,7 +77,7 @@ async fn a_full_quota_drops_the_oldest_history_of_the_largest_collection_and_sto
     small_reads.assert_retained(&client).await;
     let archives =
         "SELECT name, is_truncated, gap_count FROM tidemark.archives WHERE file_bytes < 16000000 ORDER BY name";
-    common::wait_until_rows(&client, archives, &["pages|t|0", "summary|f|0"]).await;
+    crate::common::wait_until_rows(&client, archives, &["pages|t|0", "summary|f|0"]).await;
     assert!(cluster.get_node("ingest-0").fetch_metric("tidemark_archive_truncations_total").await > 0.0);
     let since = query_integer(&client, "SELECT since FROM tidemark.frontiers WHERE name = 'pages'").await;
     assert_eq!(query_rows(&client, &format!("SELECT count(*) FROM pages AS OF {since}")).await, ["10"]);

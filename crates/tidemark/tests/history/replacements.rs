@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::common::http::HttpClient;
-use crate::*;
+use crate::history::*;
 
 const SPILL_FLAGS: [&str; 2] = ["--set=ingest.history-budget-bytes=200000", "--set=ingest.checkpoint-bytes=200000"];
 

@@ -4,7 +4,7 @@ use tokio_postgres::Client;
 
 use crate::common::http::HttpClient;
 use crate::common::{Node, query_error};
-use crate::*;
+use crate::history::*;
 
 const LOOKBACK_FLAG: &str = "--set=compute.rebuild-lookback=100ms";
 const RESUME_FLAG: &str = "--set=coordinator.resume-history=1h";

@@ -1,6 +1,6 @@
 //! A restore keeps the history of its backup on a target with little space.
 
-use crate::*;
+use crate::history::*;
 
 /// Starts a deployment with a retained table of 4 MB, whose archive is one snapshot.
 async fn start_with_archived_table(flags: &[&str]) -> (TestCluster, RecordedReads) {
@@ -22,7 +22,7 @@ async fn restored_history_fits_the_quota_of_its_source() {
     let (mut source, mut reads) = start_with_archived_table(&flags).await;
     for restore_count in 1..=2 {
         let (target, client) = start_cluster(1, &flags).await;
-        common::restore_backup(&source, &target);
+        crate::common::restore_backup(&source, &target);
         // The worker sets the metric after it has enforced the quota.
         let snapshot_bytes = f64::from(restore_count + 1) * 4e6;
         let is_expected = |byte_count| (snapshot_bytes..snapshot_bytes + 1e6).contains(&byte_count);
@@ -44,6 +44,6 @@ async fn a_restore_needs_space_on_only_a_majority_of_the_workers() {
     let (target, client) = start_cluster(3, &[]).await;
     let limit = Some((3_000_000, rlimit::INFINITY));
     rlimit::prlimit(target.get_node("ingest-1").pid, rlimit::Resource::FSIZE, limit, None).unwrap();
-    common::restore_backup(&source, &target);
+    crate::common::restore_backup(&source, &target);
     reads.assert_retained(&client).await;
 }

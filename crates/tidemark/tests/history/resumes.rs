@@ -1,7 +1,7 @@
 //! Every progress row but the first is a position from which a subscriber can resume.
 
 use crate::common::proxied_frontend::ProxiedFrontend;
-use crate::*;
+use crate::history::*;
 
 #[tokio::test]
 async fn a_resume_needs_no_history_of_an_input_that_the_optimizer_has_removed() {

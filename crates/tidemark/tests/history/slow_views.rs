@@ -1,6 +1,6 @@
 //! A view that is slow or down returns, and keeps what it needs for that.
 
-use crate::*;
+use crate::history::*;
 
 const RESUME_FLAG: &str = "--set=coordinator.resume-history=6s";
 

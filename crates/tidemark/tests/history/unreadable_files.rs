@@ -1,7 +1,7 @@
 //! A history file that the disk cannot read is replaced, unless it is the only copy.
 
-use crate::backups::{assert_backup_waits, restart_without_directories};
-use crate::*;
+use crate::history::backups::{assert_backup_waits, restart_without_directories};
+use crate::history::*;
 
 /// Returns a read that only the archives of `worker_count` workers can answer.
 async fn archive_view(worker_count: usize) -> (TestCluster, Client, RecordedReads) {

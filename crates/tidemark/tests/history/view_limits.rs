@@ -1,7 +1,7 @@
 //! A view at a limit loses no retained time that it can compute.
 
 use crate::common::query_error;
-use crate::*;
+use crate::history::*;
 
 #[tokio::test]
 async fn a_temporal_view_restores_a_few_milliseconds_between_two_failures() {

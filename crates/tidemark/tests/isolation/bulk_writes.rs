@@ -5,7 +5,7 @@ use std::cell::Cell;
 use tokio_postgres::Client;
 
 use crate::common::{query_integer, query_rows};
-use crate::{run_with_timeout, start_cluster};
+use crate::isolation::{run_with_timeout, start_cluster};
 
 const ROW_COUNT: i64 = 500_000;
 

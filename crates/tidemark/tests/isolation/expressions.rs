@@ -3,7 +3,7 @@
 use tokio_postgres::{Client, NoTls};
 
 use crate::common::{TestCluster, format_rows, query_error, query_integer, query_rows};
-use crate::{check_other_work, run_with_timeout, start_cluster, wait_until_computing, wait_until_idle};
+use crate::isolation::{check_other_work, run_with_timeout, start_cluster, wait_until_computing, wait_until_idle};
 
 /// Returns a test of `text`, which must be a million letters `a`, that takes 10^11 steps.
 fn build_endless_like(text: &str) -> String {

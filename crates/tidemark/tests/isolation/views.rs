@@ -1,7 +1,7 @@
 //! Views whose snapshots and steps are practically endless.
 
 use crate::common::{TestCluster, query_integer, query_rows};
-use crate::{check_other_work, run_with_timeout, start_cluster, wait_until_computing, wait_until_idle};
+use crate::isolation::{check_other_work, run_with_timeout, start_cluster, wait_until_computing, wait_until_idle};
 
 #[tokio::test]
 async fn more_endless_views_than_cores_stop_no_other_view_and_end_when_dropped() {

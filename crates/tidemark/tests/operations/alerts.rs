@@ -4,7 +4,7 @@ use std::process::Stdio;
 
 use crate::common::http::HttpClient;
 use crate::common::{TestCluster, get_binary_path, query_rows, wait_until, wait_until_rows};
-use crate::{SMALL_CLUSTER, expect_success};
+use crate::operations::{SMALL_CLUSTER, expect_success};
 
 #[tokio::test]
 async fn a_coordinator_without_a_leader_reports_no_node_as_up() {

@@ -7,7 +7,7 @@ use std::process::Output;
 use tokio_postgres::{Client, NoTls};
 
 use crate::common::{TestCluster, get_binary_path, query_error, query_rows, wait_until_rows};
-use crate::{SMALL_CLUSTER, expect_failure, expect_success};
+use crate::operations::{SMALL_CLUSTER, expect_failure, expect_success};
 
 const SCHEMA: &[&str] = &[
     "CREATE TABLE dropped (a int)",

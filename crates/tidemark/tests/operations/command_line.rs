@@ -8,8 +8,9 @@ use crate::common::{TestCluster, get_binary_path, query_rows, wait_until};
 #[tokio::test]
 async fn the_default_cluster_of_a_new_local_deployment_is_cluster_0() {
     for _ in 0..4 {
-        let cluster =
-            TestCluster::start(&[&crate::SMALL_CLUSTER[..3], &["--clusters=6", "--workers-per-cluster=1"]].concat());
+        let cluster = TestCluster::start(
+            &[&crate::operations::SMALL_CLUSTER[..3], &["--clusters=6", "--workers-per-cluster=1"]].concat(),
+        );
         let client = cluster.connect(0).await;
         query_rows(&client, "CREATE MATERIALIZED VIEW v AS SELECT 1").await;
         assert_eq!(query_rows(&client, "SELECT cluster FROM tidemark.objects WHERE name = 'v'").await, ["cluster_0"]);
@@ -47,7 +48,7 @@ async fn status_escapes_the_control_characters_of_a_name() {
         format!("CREATE TABLE {name} (id int); COMMIT; BEGIN; DECLARE c CURSOR FOR SUBSCRIBE {name} WITH (PROGRESS)");
     query_rows(&client, &format!("{sql}; FETCH 1 c")).await;
     let output = wait_until(async || {
-        let output = crate::expect_success(cluster.run_tool(&["status"]));
+        let output = crate::operations::expect_success(cluster.run_tool(&["status"]));
         if output.contains("forged") { Ok(output) } else { Err(output) }
     })
     .await;
@@ -60,7 +61,7 @@ fn a_coordinator_refuses_a_minimum_timestamp_in_microseconds() {
     let flags = "node --role=coordinator --name=c --listen=127.0.0.1:0 --coordinators=127.0.0.1:0 --exit-with-stdin";
     let mut command = Command::new(get_binary_path());
     command.args(flags.split(' ')).arg("--min-timestamp=1800000000000000").arg("--data-dir").arg(directory.path());
-    crate::expect_failure(command.output().unwrap(), "32503680000000");
+    crate::operations::expect_failure(command.output().unwrap(), "32503680000000");
 }
 
 #[test]
@@ -68,7 +69,11 @@ fn a_restart_of_a_local_cluster_fails_if_no_worker_of_a_role_starts() {
     let directory = tempfile::tempdir().unwrap();
     let run_until_serving = |flags: &[&str]| {
         let mut command = Command::new(get_binary_path());
-        command.args(["up", "--port=0", "--data-dir"]).arg(directory.path()).args(crate::SMALL_CLUSTER).args(flags);
+        command
+            .args(["up", "--port=0", "--data-dir"])
+            .arg(directory.path())
+            .args(crate::operations::SMALL_CLUSTER)
+            .args(flags);
         let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let is_serving = BufReader::new(child.stdout.as_mut().unwrap()).lines().next().is_some();
         // SAFETY: `kill` has no memory preconditions.

@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, MutexGuard};
 
 use crate::common::http::HttpClient;
 use crate::common::{TIMEOUT, get_binary_path};
-use crate::{expect_success, wait_until};
+use crate::operations::{expect_success, wait_until};
 
 pub const PASSWORD: &str = "correct: horse";
 pub const FRONTEND_COUNT: usize = 2;

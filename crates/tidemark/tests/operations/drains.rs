@@ -11,7 +11,7 @@ use crate::common::http::HttpClient;
 use crate::common::{
     TestCluster, get_binary_path, query_error, query_integer, query_rows, wait_until, wait_until_rows,
 };
-use crate::{SMALL_CLUSTER, expect_success};
+use crate::operations::{SMALL_CLUSTER, expect_success};
 
 #[tokio::test]
 async fn a_stopped_view_is_reported_and_blocks_neither_readiness_nor_a_drain() {

@@ -4,7 +4,7 @@ use tokio_postgres::Client;
 
 use crate::common::http::HttpClient;
 use crate::common::{TestCluster, query_integer, query_rows, wait_until, wait_until_rows};
-use crate::{SMALL_CLUSTER, expect_failure, expect_success};
+use crate::operations::{SMALL_CLUSTER, expect_failure, expect_success};
 
 /// Starts two compute workers whose rebuilds start at the present, and creates the view `total`.
 async fn start_cluster(default_history: &str, flags: &[&str]) -> (TestCluster, Client) {

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use tokio::process::{Child, Command};
 
 use crate::common::{Node, TIMEOUT, get_binary_path};
-use crate::{expect_failure, wait_until};
+use crate::operations::{expect_failure, wait_until};
 
 fn build_up_command(executable: &Path, directory: &Path, cluster_count: usize) -> Command {
     let mut command = Command::new(executable);

@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use crate::common::{TIMEOUT, TestCluster, query_rows, wait_until_rows};
-use crate::{expect_failure, expect_success, wait_until};
+use crate::operations::{expect_failure, expect_success, wait_until};
 
 /// Starts a cluster with the table `parcels` of 50 rows in log 0. Every read goes to a log's replica.
 async fn start_cluster(extra_flags: &[&str]) -> (TestCluster, Client) {

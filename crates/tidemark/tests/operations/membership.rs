@@ -7,8 +7,8 @@ use tidemark_checker::gaps::format_gap_table;
 use tidemark_checker::workload::{Connection, Workload};
 use tokio::sync::watch;
 
-use crate::deployment::{FRONTEND_COUNT, SecureDeployment};
-use crate::{expect_failure, expect_success, wait_until};
+use crate::operations::deployment::{FRONTEND_COUNT, SecureDeployment};
+use crate::operations::{expect_failure, expect_success, wait_until};
 
 /// Waits until every session has succeeded again, and prints the longest gaps since `start`.
 async fn finish_step(workload: &Workload, label: &str, start: Duration) -> Duration {

@@ -2,7 +2,7 @@
 
 use crate::common::http::HttpClient;
 use crate::common::{TestCluster, query_rows};
-use crate::{SMALL_CLUSTER, expect_success};
+use crate::operations::{SMALL_CLUSTER, expect_success};
 
 #[tokio::test]
 async fn every_node_is_ready_and_exports_the_metrics_of_the_alerts() {

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use crate::common::{TestCluster, query_rows, wait_until_rows};
-use crate::{SMALL_CLUSTER, expect_success, wait_until};
+use crate::operations::{SMALL_CLUSTER, expect_success, wait_until};
 
 /// A legal name that a careless page would parse as an element.
 const MARKUP_NAME: &str = "<i>a & b</i>";

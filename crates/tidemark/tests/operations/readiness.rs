@@ -7,8 +7,8 @@ use tokio::task::JoinSet;
 use crate::common::http::HttpClient;
 use crate::common::proxied_frontend::ProxiedFrontend;
 use crate::common::{TestCluster, query_rows, wait_until};
-use crate::deployment::SecureDeployment;
-use crate::{SMALL_CLUSTER, expect_success};
+use crate::operations::deployment::SecureDeployment;
+use crate::operations::{SMALL_CLUSTER, expect_success};
 
 #[cfg(target_os = "linux")]
 #[tokio::test]

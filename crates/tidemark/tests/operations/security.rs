@@ -6,8 +6,8 @@ use tidemark_checker::workload::Frontends;
 
 use crate::common::http::HttpClient;
 use crate::common::{TIMEOUT, TestCluster, get_binary_path, query_rows};
-use crate::deployment::{PASSWORD, SecureDeployment};
-use crate::{SMALL_CLUSTER, expect_failure, expect_success};
+use crate::operations::deployment::{PASSWORD, SecureDeployment};
+use crate::operations::{SMALL_CLUSTER, expect_failure, expect_success};
 
 #[test]
 fn an_http_port_off_loopback_requires_certificates() {

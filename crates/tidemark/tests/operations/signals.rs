@@ -6,7 +6,7 @@ use tokio::process::Command;
 
 use crate::common::http::HttpClient;
 use crate::common::{TIMEOUT, TestCluster, get_binary_path, query_rows};
-use crate::{SMALL_CLUSTER, wait_until};
+use crate::operations::{SMALL_CLUSTER, wait_until};
 
 #[tokio::test]
 async fn a_frontend_lets_an_open_transaction_commit_after_sigterm() {

@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use crate::common::{TestCluster, query_integer, query_rows, wait_until, wait_until_rows};
-use crate::{build_flags, read_process_status};
+use crate::resource_limits::{build_flags, read_process_status};
 
 const ROW_COUNT: usize = 1_000_000;
 const STATEMENT_ROW_COUNT: usize = 20_000;

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use crate::build_flags;
 use crate::common::{TestCluster, query_integer, query_rows, wait_until};
+use crate::resource_limits::build_flags;
 
 /// Runs `cut_count` cuts of tiny writes beside a checkpoint that is much larger, and then replays them without the coordinators'
 /// copies, also on a replica that has lost its disk.

@@ -4,7 +4,7 @@ use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
 use crate::common::{TIMEOUT, TestCluster, query_integer, query_rows, wait_until};
-use crate::{build_flags, read_process_status, restart_node};
+use crate::resource_limits::{build_flags, read_process_status, restart_node};
 
 fn count_open_segments(pid: i32) -> usize {
     let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap();

@@ -6,7 +6,7 @@ use std::process::Command;
 use tokio_postgres::Client;
 
 use crate::common::{TestCluster, query_rows, wait_until};
-use crate::{build_flags, restart_node};
+use crate::resource_limits::{build_flags, restart_node};
 
 const NAMESPACE_VARIABLE: &str = "TIDEMARK_TEST_IN_MOUNT_NAMESPACE";
 

@@ -5,7 +5,7 @@ mod sessions;
 mod views;
 
 use crate::common::{TestCluster, query_rows, wait_until};
-use crate::read_process_status;
+use crate::resource_limits::read_process_status;
 
 fn read_heap_mib(pid: i32) -> u64 {
     read_process_status(pid, "RssAnon:") >> 10

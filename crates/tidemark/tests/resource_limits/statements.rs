@@ -4,8 +4,8 @@ use bytes::Bytes;
 use futures::SinkExt;
 use tokio_postgres::Client;
 
-use crate::build_flags;
 use crate::common::{TestCluster, query_error, query_rows};
+use crate::resource_limits::build_flags;
 
 async fn start_cluster() -> (TestCluster, Client) {
     let flags = ["--ingest-workers=1", "--set=frontend.max-memory-bytes=50000000"];

@@ -1,7 +1,7 @@
 //! A short statement cannot build a value or a row without a bound.
 
-use crate::build_flags;
 use crate::common::{TestCluster, format_rows, query_error, query_rows, wait_until, wait_until_rows};
+use crate::resource_limits::build_flags;
 
 /// Returns `value` inside `level_count` row constructors.
 fn nest_rows(value: &str, level_count: usize) -> String {
@@ -110,9 +110,11 @@ async fn no_sum_of_multiplicities_wraps() {
         assert_eq!(query_error(&client, &sql).await.0, "54000", "{sql}");
     }
     query_rows(&client, "UPDATE sizes SET size = 2").await;
-    crate::wait_until(async || match client.simple_query("TABLE total").await.map(|messages| format_rows(&messages)) {
-        Ok(rows) if rows == [expected.as_str()] => Ok(()),
-        other => Err(format!("{other:?}")),
+    crate::resource_limits::wait_until(async || {
+        match client.simple_query("TABLE total").await.map(|messages| format_rows(&messages)) {
+            Ok(rows) if rows == [expected.as_str()] => Ok(()),
+            other => Err(format!("{other:?}")),
+        }
     })
     .await;
 }

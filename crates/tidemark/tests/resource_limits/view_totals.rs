@@ -4,7 +4,7 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
-use crate::{build_flags, restart_node};
+use crate::resource_limits::{build_flags, restart_node};
 
 const LIMIT_FLAG: &str = "--set=compute.total-view-memory-limit-bytes=30000000";
 

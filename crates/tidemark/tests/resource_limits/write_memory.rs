@@ -2,8 +2,8 @@
 
 use tokio_postgres::error::SqlState;
 
-use crate::build_flags;
 use crate::common::{TestCluster, query_integer, query_rows};
+use crate::resource_limits::build_flags;
 
 #[tokio::test]
 async fn a_full_ingest_worker_refuses_insertions_and_accepts_deletions() {

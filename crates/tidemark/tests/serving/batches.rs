@@ -6,7 +6,7 @@ use futures::StreamExt;
 use tokio_postgres::Client;
 
 use crate::common::{TIMEOUT, format_rows, query_rows};
-use crate::start_without_cache;
+use crate::serving::start_without_cache;
 
 /// Runs `sql`, which must fail, and returns the rows before the error, its SQLSTATE and its message.
 async fn query_until_error(client: &Client, sql: &str) -> (Vec<String>, String, String) {

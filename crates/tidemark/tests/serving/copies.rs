@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio_postgres::{Client, Statement};
 
 use crate::common::{Node, TestCluster, query_rows, wait_until};
-use crate::start_without_cache;
+use crate::serving::start_without_cache;
 
 const KEY_COUNT: i32 = 16;
 /// `scans` has no index on `dock`, so no lookup of `dock_load` is recomputed.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tokio_postgres::Client;
 
 use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until};
-use crate::copies::{check_lookups, start_cluster, wait_until_served};
+use crate::serving::copies::{check_lookups, start_cluster, wait_until_served};
 
 /// A subscription with the sum of its changes.
 struct Subscriber {

@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use crate::common::{Node, query_integer, query_rows, wait_until};
-use crate::start_without_cache;
+use crate::serving::start_without_cache;
 
 /// Returns the snapshot of `query` at `as_of`, sorted, without the columns of the subscription.
 async fn fetch_snapshot(client: &Client, query: &str, as_of: i64) -> Vec<String> {

@@ -4,7 +4,7 @@ use tidemark_bench::{Connection, Target};
 
 use crate::common::proxied_frontend::ProxiedFrontend;
 use crate::common::{Node, TestCluster, query_rows, wait_until};
-use crate::start_without_cache;
+use crate::serving::start_without_cache;
 
 const SCHEMA: &str = "CREATE TABLE scans (id int PRIMARY KEY, dock int, label text);
     CREATE INDEX ON scans (dock);

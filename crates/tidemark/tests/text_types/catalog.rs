@@ -2,8 +2,8 @@
 
 use futures::TryStreamExt;
 
-use crate::Servers;
 use crate::common::{TestCluster, query_error, query_rows};
+use crate::text_types::Servers;
 
 #[tokio::test]
 async fn every_row_of_pg_type_equals_that_of_postgres() {

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use futures::{SinkExt, TryStreamExt};
 use tokio_postgres::{Client, Error};
 
-use crate::Servers;
 use crate::common::{TestCluster, query_rows};
+use crate::text_types::Servers;
 
 async fn send_input(client: &Client, statement: &str, input: &[u8]) -> Result<u64, Error> {
     let mut sink = std::pin::pin!(client.copy_in(statement).await?);

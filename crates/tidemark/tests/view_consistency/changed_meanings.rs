@@ -3,7 +3,7 @@
 use tokio_postgres::{Client, NoTls};
 
 use crate::common::{TestCluster, format_rows, query_rows};
-use crate::{commit_write, start_with_statements};
+use crate::view_consistency::{commit_write, start_with_statements};
 
 const RETAINED: &str = "WITH (RETAIN HISTORY FOR '1h')";
 

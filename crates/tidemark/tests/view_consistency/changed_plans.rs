@@ -5,7 +5,7 @@ use tokio_postgres::NoTls;
 
 use crate::common::proxied_frontend::ProxiedFrontend;
 use crate::common::{query_error, query_rows};
-use crate::start_with_statements;
+use crate::view_consistency::start_with_statements;
 
 #[tokio::test]
 async fn a_running_copy_keeps_its_table_and_its_columns() {

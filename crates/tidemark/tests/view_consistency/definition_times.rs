@@ -1,7 +1,7 @@
 //! A read uses only definitions that were in effect at its timestamp.
 
 use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until_rows};
-use crate::{commit_write, query_sorted_rows, start_with_statements};
+use crate::view_consistency::{commit_write, query_sorted_rows, start_with_statements};
 
 #[tokio::test]
 async fn a_stale_read_sees_no_ddl_without_the_rows_of_its_transaction() {

@@ -1,7 +1,7 @@
 //! No read mixes the rows of its timestamp with a later catalog.
 
 use crate::common::{query_error, query_rows, wait_until_rows};
-use crate::{commit_write, start_with_statements};
+use crate::view_consistency::{commit_write, start_with_statements};
 
 #[tokio::test]
 async fn a_wildcard_has_the_columns_of_its_timestamp() {

@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use crate::common::{Node, TestCluster, query_error, query_rows, wait_until};
-use crate::run_statements;
+use crate::view_consistency::run_statements;
 
 /// Returns the worker of `cluster_0` too. `rates` is on another worker.
 async fn start_cluster() -> (TestCluster, Client, Node) {

@@ -4,7 +4,7 @@ use futures::SinkExt;
 use tokio_postgres::Client;
 
 use crate::common::{TestCluster, format_rows, query_error, query_rows};
-use crate::{query_sorted_rows, run_statements, start_with_statements};
+use crate::view_consistency::{query_sorted_rows, run_statements, start_with_statements};
 
 const SCANS: &str = "CREATE TABLE scans (id int PRIMARY KEY, dock int, weight int) PARTITION BY HASH (id) PARTITIONS 2";
 

@@ -1,7 +1,7 @@
 //! Which history a restored deployment serves.
 
 use crate::common::{query_error, query_rows, restore_backup};
-use crate::{commit_write, start_with_statements};
+use crate::view_consistency::{commit_write, start_with_statements};
 
 #[tokio::test]
 async fn a_position_is_accepted_only_by_the_deployment_that_it_comes_from() {

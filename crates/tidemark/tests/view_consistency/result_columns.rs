@@ -3,7 +3,7 @@
 use tokio_postgres::SimpleQueryMessage;
 
 use crate::common::{query_error, query_rows};
-use crate::start_with_statements;
+use crate::view_consistency::start_with_statements;
 
 #[tokio::test]
 async fn a_subscription_in_an_older_transaction_has_the_current_columns() {

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use crate::common::{TestCluster, query_error, query_rows};
-use crate::{commit_write, start_with_statements};
+use crate::view_consistency::{commit_write, start_with_statements};
 
 /// Copies the directory of `cluster` while no node runs, as a snapshot of a virtual machine does.
 fn copy_data_directories(cluster: &TestCluster) -> tempfile::TempDir {

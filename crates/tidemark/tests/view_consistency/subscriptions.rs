@@ -3,7 +3,7 @@
 use tokio_postgres::Client;
 
 use crate::common::{TestCluster, query_error, query_integer, query_rows};
-use crate::{commit_write, query_sorted_rows, start_with_statements};
+use crate::view_consistency::{commit_write, query_sorted_rows, start_with_statements};
 
 /// Their errors arise in a view, upstream of a view, on the worker of a table, and in the frontend.
 const SUBJECTS: [&str; 7] = [

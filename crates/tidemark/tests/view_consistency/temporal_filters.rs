@@ -1,7 +1,7 @@
 //! A row that a temporal filter rejects raises no error.
 
 use crate::common::{query_error, query_integer, query_rows};
-use crate::{query_sorted_rows, start_with_statements};
+use crate::view_consistency::{query_sorted_rows, start_with_statements};
 
 const DEFINITION: &str = "SELECT id FROM parcels WHERE mz_now() < expires_at AND weight::int > 1";
 

@@ -1,7 +1,7 @@
 //! `ENVELOPE UPSERT` describes all rows of a key, not only those that one timestamp changes.
 
 use crate::common::{TestCluster, query_error, query_integer, query_rows};
-use crate::{commit_write, start_with_statements};
+use crate::view_consistency::{commit_write, start_with_statements};
 
 #[tokio::test]
 async fn reports_and_recovers_from_key_violations_across_timestamps_and_resumes() {

@@ -7,7 +7,7 @@ use tokio_postgres::Client;
 
 use super::assert_peak_below;
 use crate::common::{TestCluster, query_integer, query_rows, wait_until, wait_until_rows};
-use crate::{build_flags, restart_node};
+use crate::resource_limits::{build_flags, restart_node};
 
 /// Each batch takes 1 KB of the log, and 3 MB as changes and row versions.
 const BATCH_COUNT: usize = 160;

@@ -1,8 +1,8 @@
 //! Many sessions that each stay within their own limits.
 
 use super::assert_peak_below;
-use crate::build_flags;
 use crate::common::{TestCluster, query_integer, query_rows};
+use crate::resource_limits::build_flags;
 
 #[tokio::test]
 async fn idle_subscribers_leave_memory_to_others_and_lose_no_change() {

@@ -4,7 +4,7 @@ use tokio_postgres::Client;
 
 use super::assert_peak_below;
 use crate::common::{TestCluster, query_rows, wait_until_rows};
-use crate::{build_flags, restart_node};
+use crate::resource_limits::{build_flags, restart_node};
 
 /// 40 MB, which all views receive.
 const INSERT: &str = "INSERT INTO parcels SELECT id, id % 1000, repeat('a', 1000) FROM generate_series(1, 40000) id";

@@ -1,0 +1,19 @@
+//! Operators' mistakes against real processes: foreign and old data directories, duplicate processes, and
+//! nodes that cannot be reached.
+
+mod connections;
+mod deployment;
+mod drains;
+mod duplicates;
+#[cfg(target_os = "linux")]
+mod durable_evidence;
+mod foreign_directories;
+mod old_directories;
+mod outage_time;
+mod power_loss;
+mod proxy;
+#[cfg(target_os = "linux")]
+mod recoverable_replicas;
+mod retries;
+mod slow_links;
+mod unreadable_files;

@@ -1,0 +1,71 @@
+# Restoring the checks that had become less strict
+
+| Check | Now | What it found |
+|---|---|---|
+| T1, T2 | A simulated disk's free space follows its files. Disks of 16 MiB run with drains, restores, repartitioning and an exceeded budget, and disks of 10 MiB without them. | A new form of K19, and C67 |
+| T3 | One transaction reads all restored views, temporal ones included. Every retained relation is read at up to ten times through the backup's timestamp. | |
+| T5, T6 | Reads fail too. Slow leaders occur at every tick, and `CoordinatorPartition` with relays, where service must return without a new leader. | |
+| T7 | A temporal resume may get 72000 only after a fault, in an interval of 100 ms without a strict read. | |
+| T8 | Half of the seeds retain four stateless and temporal views. | |
+| T9 | 1,000 rows remain again. | |
+| T10 | `unchecked-incarnation` must show as a violation of fencing. CI still runs one planted bug on real processes, for lack of time. | |
+| T11 | `force-rejoin` restores the writes of a running workload on three logs, while both lost peers stay paused. The deleted test of a commit after the since is back. The outage under a quota of 100 kB is back beside the larger one, and must now lose no time. `rewrite_a_large_table` passed in 320 s on busy cores; CI runs it with 1,500 cuts instead of 31,000. | |
+| T12 | Before the first fault, only conflicts and reads of compacted times may fail. The lookups of the serving faults are in the history. After a fault, documented errors still pass at any time. | |
+
+The scenarios of eight seeds that failed at 0efc66b are pinned in `regressions.rs`.
+
+My first small disk had 12 MiB. A reader of the change noticed that this was less pressure than the former constant 9 MiB, and 10 MiB then found C67.
+After its fix, seeds 103 and 275 still failed: their faults wait for `/readyz`, which is rightly 503 on a worker without room for its archives. Such faults
+first got the disk of 16 MiB. Odd seeds still do. Even ones keep 10 MiB, and accept incomplete history as the only reason for 503.
+With such a fault forced, a worker stayed full in 1 of 104 seeds before the second fix of C67, and in none of 180 after it. At 0efc66b they ran on 9 MiB, where no archive was ever written.
+
+Three temporary bugs in `tidemark restore` each failed seed 11 with a forced restore, which passes without them. Omitting the rows of `alarms` failed the
+three temporal views, omitting the history gave 72000, and exchanging the archives of two views gave wrong rows.
+
+For T12, a temporary build applied the strict rule also from 300 ms after each recovery until the next fault, in the simulator only. It is not in the checker:
+a success of every session does not prove that leaders, replicas and views have stopped moving, and 150 seeds cannot exclude false alarms in thousands.
+
+A forced seed got 53000 before any fault with `--max-parked-peeks=16`. That is the documented answer to a 17th waiting peek, and nothing limits the sessions to 16.
+None of 59 ordinary seeds with that flag and a high load did so before its first fault, so the rule has no exception for it.
+
+## T13: fixes without a test
+
+I switched each of the first five fixes off, and saw its test fail.
+
+| Fix | Test |
+|---|---|
+| 8be345b | `a_view_that_starts_to_be_retained_archives_the_times_before_its_rebuild` |
+| b194815 | `replayed_changes_are_in_a_file_before_they_are_readable`. It checks the file, not the race with a spill. |
+| fb6ff3b | `the_files_of_a_replica_prove_no_time_gone_while_another_replica_is_silent` |
+| 081c017 | `a_replay_continues_at_the_first_time_after_a_gap_of_its_input` |
+| e3a02b4 | `the_drop_of_the_last_table_frees_the_entries_that_it_has_not_counted`. It still passes without the fix's second part, for a peer's checkpoint. |
+| b85d9ac | `a_peek_without_a_cached_or_fetched_answer_fails_the_statement`. The mailbox had its tests. |
+| 7def946 | Nothing new. `fencing`, the coordinator and `panic_scope` have a test for each behaviour that its message names. I did not switch those off. |
+
+The first two tests passed without their fixes at first. They waited for the rebuild with a read, and that read started a replay of its own.
+
+Automatic splits and hot keys are still not under the checker, whose views are too cheap for them. `reads_and_a_subscription_stay_exact_across_an_automatic_split_and_a_spread_hot_key`
+compares every commit with the tables during both, and after a kill.
+
+## Tests that were weakened after 0efc66b
+
+| Test | Now |
+|---|---|
+| `a_restarted_replica_waits_for_two_lost_peers_until_the_override` | It has its workload again. The spare worker joins after the logs are placed, so that each keeps a majority. |
+| `most_entries_are_in_their_predicted_bucket_after_growing_and_shrinking` | It has its consecutive keys again. Its failures were [C111](../bugs/C111-consecutive-integers-crowd-buckets.md). |
+| `all_readers_of_a_subquery_see_the_same_tied_row` | The query must equal its materialized view in 10 of 11 forms. In the last, the query applies its limit before a left join and chooses another whole row. SQL allows that, and without it such a query would join its whole table. |
+
+## Margins of the tests of memory
+
+In MiB, from one to four runs with the thread counts of 32 cores:
+
+| Test | Measured | Bound |
+|---|--:|--:|
+| Idle subscribers | 69 | 300 |
+| Concurrent aggregations | 727 | 1,600 |
+| Snapshots and bulk writes of 36 views | 325 to 492 | 900 to 1,100 |
+| Replays of a log | 105 | 250 |
+| Cached plans | 130 | 256 |
+| A filter's values | 61 | 488 |
+| The logs' cache | Up to 230, and below the bound within 4 s of the 120 s allowed | 200 |
+| Deleted rows | 71 to 87 | 100 |
