@@ -1,4 +1,4 @@
-# Alerting rules for Prometheus. docs/operations.md gives the action for each alert.
+# Alerting rules for Prometheus. docs/operations/alerts.md gives the action for each alert.
 groups:
   - name: tidemark
     rules:

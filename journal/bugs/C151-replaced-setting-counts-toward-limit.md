@@ -6,6 +6,6 @@
 
 **Cause.** The check added the new value to all stored ones, including the one that it replaces.
 
-**Fix.** It omits that one, and docs/clients.md lists the limit. **Cost.** None.
+**Fix.** It omits that one, and docs/reference/limits.md lists the limit. **Cost.** None.
 
 **Test.** `a_replaced_value_does_not_count_toward_the_size_limit` (frontend).

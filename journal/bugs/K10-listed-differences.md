@@ -1,6 +1,6 @@
 # K10: listed differences from PostgreSQL give other results without an error
 
-**Found by** the comparison with PostgreSQL. I went through the lists of docs/sql.md and docs/functions.md, and asked of each row whether PostgreSQL has one answer.
+**Found by** the comparison with PostgreSQL. I went through the lists of docs/reference/sql.md and docs/reference/functions.md, and asked of each row whether PostgreSQL has one answer.
 
 **What was wrong.** Float aggregates were exact and rounded once, also where the query fixes the row order: with `ORDER BY` in the call, or over an ordered window.
 The running sum of 0.1, 0.2 and 0.3 was 0.6, and in PostgreSQL always is 0.6000000000000001. The rows on errors in subqueries, prepared literals, `set_config`

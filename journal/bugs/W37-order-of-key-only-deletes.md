@@ -6,5 +6,5 @@
 
 **Cause.** The decoder skips the other columns of the statement's column list. No document stated an order.
 
-**Outcome.** The behaviour stays, and docs/clients.md states it. It is released, so a change would make existing feeds delete other rows
+**Outcome.** The behaviour stays, and docs/reference/copy.md states it. It is released, so a change would make existing feeds delete other rows
 without an error. If all columns are in the key, both forms of the row have the same length, and only this order gives them one meaning.

@@ -11,7 +11,7 @@ the `DROP`, where its statement would have failed. The same held after `ROLLBACK
 
 **The plain view is no wrong answer.** Only a superuser can still read it. The definition and the rows are those of the snapshot, at which a
 reading transaction is serialized, and a writing one got 42P01 at its commit already. A refusal would cost each statement of `postgres` in a
-transaction a round trip to the oracle, only to replace a right answer with an error. `docs/sql.md` promised that error, and is corrected.
+transaction a round trip to the oracle, only to replace a right answer with an error. `docs/reference/sql.md` promised that error, and is corrected.
 
 **Test.** `a_blind_write_depends_on_the_definition_that_it_used` (access).
 

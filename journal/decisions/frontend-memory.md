@@ -30,4 +30,4 @@ The same 48 sessions, started 250 ms apart, in the dev profile:
 | None | 48 | 0 | 5.41 GB |
 | 1 GiB, two runs | 10, 10 | 38, 38 | 1.34, 1.46 GB |
 
-The excess over the limit is why `docs/clients.md` asks for twice as much memory. The cost per lookup was not measured.
+The excess over the limit is why `docs/reference/limits.md` asks for twice as much memory. The cost per lookup was not measured.

@@ -30,4 +30,4 @@ overflow counted, `coalesce(x, (SELECT sum(price * quantity) FROM big))` would f
   three, a guarded filter or aggregate moved from the worker to the frontend.
 - "Cannot fail" is not sufficient below `EXCEPT`: `n::text = '1.0'` kept a `1.0` and dropped the `1.00` that cancels it.
 
-docs/sql.md lists the errors that remain.
+docs/reference/sql.md lists the errors that remain.

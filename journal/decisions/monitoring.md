@@ -32,7 +32,7 @@ worker gave 68 lagging collections, which the table of causes reduced to one row
 
 ## Found by running the documented deployment
 
-The steps of docs/operations.md were run in network namespaces with a real Prometheus, with one machine replaced under
+The steps of docs/operations/deploying.md were run in network namespaces with a real Prometheus, with one machine replaced under
 its DNS name while the history checker ran: no violation, and a longest write gap of 1.6 s.
 
 - The default cluster was named `default`, a reserved word, so `IN CLUSTER default` was a syntax error. It is now `main`.

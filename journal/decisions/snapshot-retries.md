@@ -24,4 +24,4 @@ The retry raises the session's floor to the published timestamp, or a stale mode
 ## Result
 
 In the regression test, all four waiting statements retry once. The checker now counts 72000 on a first statement as a violation. Open
-transactions can still get it, as `docs/timestamps.md` says.
+transactions can still get it, as `docs/internals/timestamps.md` says.

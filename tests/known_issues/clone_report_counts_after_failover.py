@@ -1,4 +1,4 @@
-"""The report of a clone's ingest worker must count only while the original's worker is down (docs/fencing.md).
+"""A cloned ingest worker's report must count only while the original's worker is down (docs/internals/fencing.md).
 
 Steps: clone a deployment. A supervisor restarts the clone's `ingest-00` with the original's `--coordinators` whenever
 it exits. Restart the original's coordinator leader, up to five times, while the original's `ingest-00` pauses for

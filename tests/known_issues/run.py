@@ -27,9 +27,13 @@ class Issue:
     """One entry of issues.toml."""
 
     id: str
-    script: str
+    kind: str
+    description: str
+    workaround: str
+    # Empty if no script shows the bug.
+    script: str = ""
     # A regular expression for the output that shows the bug.
-    reason: str
+    reason: str = ""
     arguments: list[str] = field(default_factory=list)
     # Whether the bug depends on a race or on the speed of the machine, so that a run may miss it or its set-up.
     may_pass: bool = False
@@ -56,7 +60,7 @@ def check_issue(issue: Issue, binary_path: Path) -> bool:
     elif status in (0, 2) and issue.may_pass:
         is_expected, outcome = True, "did not show in this run" if status == 0 else "could not be set up in this run"
     elif status == 0:
-        is_expected, outcome = False, "PASSES; if it is fixed, remove it from issues.toml and from the README"
+        is_expected, outcome = False, "PASSES; if it is fixed, remove it from issues.toml and run docs/generate.py"
     else:
         is_expected, outcome = False, f"FAILS FOR ANOTHER REASON than {issue.reason!r}, with status {status}"
     report = f"{issue.id:4} {time.monotonic() - start_time:4.0f} s  {issue.script}: {outcome}"
@@ -70,10 +74,12 @@ def main() -> int:
     parser.add_argument("ids", nargs="*", help="the bugs to run; default: all")
     parser.add_argument("--parallel", type=int, default=8)
     options = parser.parse_args()
-    issues = [Issue(**entry) for entry in tomllib.loads((SCRIPT_DIRECTORY / "issues.toml").read_text())["issues"]]
+    issues = [Issue(**entry) for entry in tomllib.loads((SCRIPT_DIRECTORY / "issues.toml").read_text())["issue"]]
     if unknown_ids := set(options.ids) - {issue.id for issue in issues}:
         parser.error(f"issues.toml does not list {sorted(unknown_ids)}")
-    issues = [issue for issue in issues if not options.ids or issue.id in options.ids]
+    if incomplete_ids := [issue.id for issue in issues if issue.script and not issue.reason]:
+        parser.error(f"issues.toml has a script without a reason for {incomplete_ids}")
+    issues = [issue for issue in issues if issue.script and (not options.ids or issue.id in options.ids)]
     with ThreadPoolExecutor(options.parallel) as executor:
         return int(not all(list(executor.map(lambda issue: check_issue(issue, options.binary.resolve()), issues))))
 

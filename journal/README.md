@@ -1,0 +1,398 @@
+# Journal
+
+<!-- Generated from the titles of the entries by `python3 docs/generate.py journal`. -->
+
+The journal says why the code is as it is. A [decision](#decisions) has the problem, the options with their figures,
+and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry describes the code of its time: the
+[manual](../docs/README.md) describes today's, and the [known issues](../docs/known-issues.md) list the open bugs.
+
+## Decisions
+
+- [Backup and restore](decisions/backup.md)
+- [Large COPY input and large subscription snapshots](decisions/bulk-rows.md)
+- [Validating the catalog at commit](decisions/catalog-validation.md)
+- [Checking where features meet](decisions/checking-feature-intersections.md)
+- [Commits that read the clock](decisions/clock-reads.md)
+- [Consensus: the write-ahead log and the rejoin rule](decisions/consensus.md)
+- [The control plane: state-based reports, commands that state results, deadlines instead of aborts](decisions/control-plane.md)
+- [One rule for copies, and which read paths stay](decisions/copy-selection.md)
+- [The CPU time per change](decisions/cost-per-change.md)
+- [The cost of a view per cut](decisions/cost-per-view.md)
+- [Work quotas and one CPU pool](decisions/cpu-pool.md)
+- [Checkpoints only for disk space](decisions/cuts-in-the-log.md)
+- [Fused hash operators instead of differential dataflow](decisions/dataflow-operators.md)
+- [DDL among other statements outside a block](decisions/ddl-in-implicit-transactions.md)
+- [DDL and rows in one commit](decisions/ddl-with-rows.md)
+- [Subqueries without correlation](decisions/decorrelation.md)
+- [The identity and the lineage of a deployment](decisions/deployment-identity.md)
+- [Differential testing against PostgreSQL](decisions/differential-testing.md)
+- [On-disk format 2](decisions/disk-format-2.md)
+- [Telling a slight overload from a burst](decisions/diverging-delay.md)
+- [Election timeouts from measured delays](decisions/election-timeouts.md)
+- [A restart beside a dead member of a log](decisions/excluding-a-member.md)
+- [The history checker](decisions/fault-checker.md)
+- [The fault harness, and what it found](decisions/fault-harness.md)
+- [Float functions that give one result on every machine](decisions/float-functions.md)
+- [A limit on the memory of a whole frontend](decisions/frontend-memory.md)
+- [The frontier flood](decisions/frontier-flood.md)
+- [Comparing functions with PostgreSQL on generated values](decisions/function-differential.md)
+- [Errors for rows that PostgreSQL never evaluates](decisions/guarded-errors.md)
+- [Headroom on one machine](decisions/headroom.md)
+- [Retained history above the budget](decisions/history-budget.md)
+- [History on disk, and retained views](decisions/history-on-disk.md)
+- [Incarnations](decisions/incarnations.md)
+- [Indexes for more forms of queries](decisions/index-access.md)
+- [`json` text and `char(n)` padding](decisions/json-and-padding.md)
+- [Strict reads of a lagging view](decisions/lagging-reads.md)
+- [Lanes and one health rule](decisions/lanes.md)
+- [Large transactions beside small ones](decisions/large-transactions.md)
+- [The layout of the crates](decisions/layout.md)
+- [The throughput and the CPU cost of a log](decisions/log-throughput.md)
+- [Memory accounts](decisions/memory-accounts.md)
+- [The HTTP port, readiness and the web page](decisions/monitoring.md)
+- [Moving ranges, hot keys and subscribers of serving copies](decisions/moving-ranges.md)
+- [The multi-version store](decisions/multi-version-store.md)
+- [One machine with competing processes](decisions/noisy-host.md)
+- [One hold type](decisions/one-hold-type.md)
+- [The operations mix](decisions/operations-mix.md)
+- [When an oracle round starts](decisions/oracle-rounds.md)
+- [Pacing the oracle](decisions/pacing.md)
+- [Packed rows, and versions that scans skip](decisions/packed-store.md)
+- [Computing a large snapshot](decisions/parallel-snapshots.md)
+- [Upserts that omit columns](decisions/partial-upserts.md)
+- [A cache of partitions in the frontend](decisions/partition-cache.md)
+- [Partitioned views](decisions/partitioned-views.md)
+- [Messages, system calls and failover of peeks and streams](decisions/peek-and-stream-transport.md)
+- [Keeping plans across DDL](decisions/plan-invalidation.md)
+- [Keeping a stale mode with its client in a transaction pool](decisions/pooled-isolation.md)
+- [Reads in one round trip](decisions/prefetches.md)
+- [One-shot query execution](decisions/query-execution.md)
+- [Reconnect storms](decisions/reconnect-storms.md)
+- [Regular expressions](decisions/regular-expressions.md)
+- [Rebuilding a view: the present first](decisions/rehydration.md)
+- [Limits that failed only over time](decisions/resource-limits.md)
+- [Restores that survive disturbances](decisions/restore.md)
+- [Restoring the checks that had become less strict](decisions/restored-checks.md)
+- [Ending a subscription when its privileges end](decisions/revocation.md)
+- [Role identity, view owners and values in errors](decisions/role-identity.md)
+- [Row order in a system of multisets](decisions/row-order.md)
+- [Durations on a timeline that can stop](decisions/running-time.md)
+- [The reference load on separate machines](decisions/separate-machines.md)
+- [Serving copies, direct lookups and the cache](decisions/serving-copies.md)
+- [Serving workers under faults](decisions/serving-workers-under-faults.md)
+- [Which threads serve a session](decisions/session-threads.md)
+- [Batches as slices of the receive buffer](decisions/shared-buffers.md)
+- [Catching up with thousands of filtered streams](decisions/shared-catch-up.md)
+- [The simulator](decisions/simulator.md)
+- [Moving leadership away from a slow or unreachable leader](decisions/slow-leaders.md)
+- [Error 72000 on a first statement](decisions/snapshot-retries.md)
+- [The parser: `sqlparser` or our own](decisions/sql-parser.md)
+- [Binding stored definitions again](decisions/stored-definitions.md)
+- [Fan-out of a table to hundreds of filtered views](decisions/stream-fanout.md)
+- [Errors of subqueries that no row needs](decisions/subquery-gates.md)
+- [One encoding of a batch for all its subscribers](decisions/subscriber-encoding.md)
+- [Positions across a restore, and the state of ENVELOPE UPSERT](decisions/subscription-positions.md)
+- [Thread priorities on a shared machine](decisions/thread-priorities.md)
+- [The source of time zone rules](decisions/time-zone-data.md)
+- [Telling a torn tail from corruption](decisions/torn-tails.md)
+- [Mistakes that leave little or no evidence](decisions/undecidable-mistakes.md)
+- [Unprepared reads](decisions/unprepared-reads.md)
+- [Stored materialized views after an upgrade, and positions that a history does not contain](decisions/upgrade-of-stored-views.md)
+- [Rows, numbers and accumulators](decisions/values-and-expressions.md)
+- [A view's error is part of its state](decisions/view-errors.md)
+- [Partition counts and placement](decisions/view-placement.md)
+- [Scheduling the views of one worker](decisions/view-scheduling.md)
+- [Numerics beyond 38 digits](decisions/wide-numerics.md)
+- [The wire loop, pipelines and plan sharing](decisions/wire-protocol.md)
+- [The write protocol: validation, retries and aborts](decisions/write-protocol.md)
+- [Writes in fewer trips](decisions/write-trips.md)
+
+## Bugs
+
+- [C1: a short statement builds a value without a bound](bugs/C1-unbounded-values.md)
+- [C2: planning the stages of a view stops all writes](bugs/C2-stage-planning-stops-cuts.md)
+- [C3: idle subscription cursors kill a frontend](bugs/C3-idle-subscribers-kill-frontend.md)
+- [C4: slow views are rebuilt without end, and overloaded ones never](bugs/C4-slow-views-are-rebuilt-for-ever.md)
+- [C5: a restart or one bulk write needs a copy of the input for every view](bugs/C5-snapshots-and-bulk-writes-per-view.md)
+- [C6: concurrent scans kill their workers or their connection, and are resent without end](bugs/C6-concurrent-scans.md)
+- [C7: a new log needs all ingest workers](bugs/C7-new-log-with-a-worker-down.md)
+- [C8: one flipped bit in `lineage.json` stops every frontend](bugs/C8-corrupt-lineage-file.md)
+- [C9: drivers do not prepare a statement again after `ADD COLUMN`](bugs/C9-drivers-keep-stale-statements.md)
+- [C10: held times are lost without a fault](bugs/C10-moves-and-restarts-lose-held-times.md)
+- [C11: a subscriber with a backlog gets 53200](bugs/C11-subscription-backlog.md)
+- [C12: memory of statements that counts toward no limit](bugs/C12-unreserved-memory.md)
+- [C13: work that is not charged ignores timeouts](bugs/C13-uncharged-work.md)
+- [C14: one refused thread stops the CPU pool for good](bugs/C14-pool-without-threads.md)
+- [C15: rolled-back DDL uses up all identifiers](bugs/C15-identifier-exhaustion.md)
+- [C16: lookups of lagging views deadlock, or use the plan of a rolled-back catalog](bugs/C16-lookups-of-lagging-views-wait.md)
+- [C17: one TCP reset gives 40003 at once](bugs/C17-unknown-outcome-after-a-reset.md)
+- [C18: a first statement fails after `CREATE OR REPLACE`, or after `SAVEPOINT` and a rebuild](bugs/C18-first-statement-is-not-retried.md)
+- [C19: commands that accept what they cannot do](bugs/C19-drain-and-force-rejoin.md)
+- [C20: a concurrent `DROP` fails a backup](bugs/C20-drop-fails-a-backup.md)
+- [C21: `LogWithoutLeader` is silent for a leader without a quorum](bugs/C21-log-without-leader.md)
+- [C21: `NodeDown` and `HoldsRevoked` stay silent](bugs/C21-silent-alerts.md)
+- [C22: some progress rows are no resume point, and some subscriptions send none](bugs/C22-unresumable-progress-rows.md)
+- [C23: archived times give 72000 before a gap, or while a split generation remains](bugs/C23-archived-times-give-72000.md)
+- [C24: failed web logins and silent sockets block a frontend](bugs/C24-logins-block-a-frontend.md)
+- [C25: a prepared query fails for good once it reads another kind of relation](bugs/C25-prepared-statement-source-change.md)
+- [C26: false conflicts for 2 s after `ADD COLUMN`](bugs/C26-false-conflicts-after-add-column.md)
+- [C27: no internal retry if `Close` or `Flush` precedes `Sync`](bugs/C27-no-retry-before-close-or-flush.md)
+- [C28: process identifiers repeat after 2,146 backups](bugs/C28-process-identifiers-repeat.md)
+- [C29: a full disk during a snapshot's installation ends the worker](bugs/C29-full-disk-in-snapshot-installation.md)
+- [C30: the queries of a string or a pipeline share one timeout and memory limit](bugs/C30-batch-shares-limits.md)
+- [C31: a disconnect behind over 8 KiB of pipeline is not noticed](bugs/C31-disconnect-behind-a-pipeline.md)
+- [C32: a pipelined write without `Sync` keeps a hold](bugs/C32-unsynced-write-keeps-a-hold.md)
+- [C33: a clock read of a rolled-back table fails the next write](bugs/C33-clock-read-of-a-rolled-back-table.md)
+- [C34: an autocommit `UPDATE` starves behind prepared readers of its rows](bugs/C34-update-starves-behind-readers.md)
+- [C35: a statement that keeps failing blocks its table's feed](bugs/C35-failing-statement-blocks-the-feed.md)
+- [C36: simple queries get "cached plan must not change result type"](bugs/C36-cached-plan-error-without-prepare.md)
+- [C37: some ordinary calls of psycopg, asyncpg and Sequelize fail](bugs/C37-driver-calls-fail.md)
+- [C38: the example programs exit on recoverable conditions](bugs/C38-examples-exit.md)
+- [C39: a stopped view blocks readiness and drains](bugs/C39-stopped-view-blocks-readiness.md)
+- [C40: one start of a clone's ingest worker stops the original's frontends](bugs/C40-clone-worker-stops-frontends.md)
+- [C41: a compute worker with a wrong `--advertise` is ready and takes views](bugs/C41-unreachable-worker-takes-views.md)
+- [C42: a restore always fails over a link of 10 Mbit/s](bugs/C42-restore-over-a-slow-link.md)
+- [C43: a draining frontend is removed while it is alive](bugs/C43-draining-frontend-is-removed.md)
+- [C44: a coordinator's `--min-timestamp` has no upper bound](bugs/C44-min-timestamp-is-unbounded.md)
+- [C45: the dead only worker of a cluster cannot be drained](bugs/C45-last-worker-of-a-cluster.md)
+- [C46: a removed log replica keeps alerting](bugs/C46-removed-replica-keeps-alerting.md)
+- [C47: an interrupted backup stays in the deployment](bugs/C47-interrupted-backup-stays.md)
+- [C48: `tidemark logs` lists a dead worker as healthy](bugs/C48-logs-lists-a-dead-worker.md)
+- [C49: `tidemark up` reports success on a restart although no ingest worker can start](bugs/C49-up-reports-serving.md)
+- [C50: `SET (RETAIN HISTORY ...)` after two repartitionings never starts an archive](bugs/C50-retention-behind-three-generations.md)
+- [C51: slow scans block the other large reads of their worker](bugs/C51-slow-scans-block-other-reads.md)
+- [C52: a new subscriber keeps a restarted compute worker unready for up to 50 s](bugs/C52-new-subscriber-delays-readiness.md)
+- [C54: a rolling restart of the ingest workers ends open transactions](bugs/C54-ingest-restarts-end-transactions.md)
+- [C55: a failover drops the holds of a frontend that has been silent for only 2 s](bugs/C55-failover-drops-holds-within-lease.md)
+- [C56: an outage of one cluster keeps restarted workers of another unready, and blocks their drain](bugs/C56-down-input-blocks-readiness.md)
+- [C57: a backup fails while one ingest worker catches up](bugs/C57-backup-fails-during-a-catch-up.md)
+- [C58: a view that has stopped on one of two workers shows nowhere](bugs/C58-stopped-replica-is-invisible.md)
+- [C59: the upgrade changes the meaning of a stored CHECK](bugs/C59-upgrade-changes-a-check.md)
+- [C60: a named `Parse` splits a pipeline, which then waits for a lagging view](bugs/C60-named-parse-splits-a-pipeline.md)
+- [C62: `COPY ... WITH (CHANGES)` fails on a default that no row needs](bugs/C62-changes-evaluate-unused-defaults.md)
+- [C63: a `D` row with only the key gets the NULL options of other columns](bugs/C63-null-options-of-a-key-only-delete.md)
+- [C64: a statement that waits for a future timestamp keeps a snapshot hold](bugs/C64-future-read-keeps-a-hold.md)
+- [C65: a deposed coordinator leader panics while it builds a cut](bugs/C65-deposed-leader-panics.md)
+- [C66: a worker that was excluded and then removed keeps running](bugs/C66-excluded-worker-misses-its-exclusion.md)
+- [C67: the open segments of the logs fill a small disk for good](bugs/C67-open-segments-fill-a-small-disk.md)
+- [C70: the restart of a compute worker multiplies the memory of the ingest workers](bugs/C70-small-partitions-skip-admission.md)
+- [C71: `$1::regclass` rejects an OID](bugs/C71-regclass-parameter-rejects-oid.md)
+- [C72: a column that the query does not read raises an error](bugs/C72-unread-column-raises-error.md)
+- [C73: a window stores unread wide columns](bugs/C73-window-keeps-unread-column.md)
+- [C74: an `OR` of indexed comparisons fetches the whole table of a barrier view](bugs/C74-disjunction-scans-barrier-view.md)
+- [C75: ordered float aggregates fail or are slow](bugs/C75-ordered-float-aggregate-cost.md)
+- [C80: the reservations of several sessions stop a table's feed](bugs/C80-overlapping-reservations-stop-a-feed.md)
+- [C81: a driver's lookup of types fails or delays stale reads](bugs/C81-type-lookup-stalls-stale-reads.md)
+- [C82: a resume with `current_schema()` fails after an unrelated `CREATE SCHEMA`](bugs/C82-unrelated-schema-refuses-a-resume.md)
+- [C90: `/readyz` lets a rolling restart stop the last hydrated replica](bugs/C90-rolling-restart-stops-last-hydrated-replica.md)
+- [C91: one stale transaction makes all ingest workers unready](bugs/C91-stale-transaction-makes-ingest-workers-unready.md)
+- [C92: a stopped view holds its inputs for its whole backoff](bugs/C92-stopped-view-holds-inputs-for-its-backoff.md)
+- [C93: workers with failed disks are ready and get new logs](bugs/C93-failed-workers-get-new-logs.md)
+- [C94: a closed replica keeps its peers from archiving and from becoming ready](bugs/C94-failed-replica-blocks-archives.md)
+- [C95: a backup from the last ingest worker fails](bugs/C95-backup-fails-on-last-worker.md)
+- [C96: a spare worker with a full disk blocks a replacement](bugs/C96-full-spare-blocks-replacement.md)
+- [C97: placement ignores the memory limit of a worker](bugs/C97-placement-ignores-the-total-limit.md)
+- [C98: a view at half its memory limit cannot be rebuilt](bugs/C98-running-view-cannot-be-rebuilt.md)
+- [C101: the statement of a stored view with current_schema() cannot be repeated](bugs/C101-unchanged-view-with-current-schema.md)
+- [C103: a retained time gives 72000 once while a generation or an archiver leaves](bugs/C103-transient-refusal-of-a-retained-time.md)
+- [C104: a verification reports a deleted history file as damaged](bugs/C104-verification-races-deletion.md)
+- [C105: `tidemark logs` exits with 0 if no worker answers](bugs/C105-logs-succeeds-without-an-answer.md)
+- [C107: a repartitioning stops the view that serves](bugs/C107-pending-generation-stops-its-view.md)
+- [C108: the snapshots of transactions ignore the total memory limit](bugs/C108-transaction-snapshots-skip-the-limit.md)
+- [C111: some seeds crowd consecutive integers into few buckets](bugs/C111-consecutive-integers-crowd-buckets.md)
+- [C116: a worker's returned memory becomes resident again](bugs/C116-huge-pages-keep-freed-memory.md)
+- [C117: a history file that gives EIO is never replaced, and blocks new copies](bugs/C117-unreadable-history-file-is-kept.md)
+- [C118: LIMIT, a join and FILTER do not guard a correlated subquery](bugs/C118-select-list-subquery-is-unguarded.md)
+- [C119: a column probe runs its query](bugs/C119-column-probe-runs-its-query.md)
+- [C120: a recursive reference in a nested WITH query gives 42P19](bugs/C120-recursive-reference-in-a-nested-with.md)
+- [C121: a conflict in psycopg's executemany leaves the connection unusable](bugs/C121-conflict-at-sync-breaks-psycopg.md)
+- [C122: information_schema.columns lists a table on which the role has only DELETE](bugs/C122-columns-listed-for-delete.md)
+- [C123: one full disk of three fails a restore](bugs/C123-one-full-disk-fails-restore.md)
+- [C124: a snapshot that is refused after its first chunk repeats indefinitely](bugs/C124-late-refusal-repeats.md)
+- [C125: two healthy members elect no leader, because their floor is an entry of the third](bugs/C125-floor-of-a-member-that-cannot-lead.md)
+- [C126: after its executable is replaced, `tidemark up` stops when one node exits](bugs/C126-restart-after-a-replaced-executable.md)
+- [C127: `tidemark up` with fewer clusters serves, and the omitted cluster's views wait indefinitely](bugs/C127-up-with-fewer-clusters.md)
+- [C129: a stopped view hides its archived history](bugs/C129-stopped-view-hides-its-archive.md)
+- [C130: `ADD COLUMN` ends subscriptions whose rows it cannot change](bugs/C130-add-column-ends-unaffected-subscriptions.md)
+- [C131: the checksum pass before an upgrade fails a replay with 53200](bugs/C131-upgrade-check-exceeds-result-limit.md)
+- [C132: unrelated grants refuse `AS OF` and resumes](bugs/C132-unrelated-grants-hide-history.md)
+- [C133: a role that gains a privilege loses its subscription](bugs/C133-added-privilege-ends-subscription.md)
+- [C134: LIMIT does not end a joined recursion if the select list can fail](bugs/C134-fallible-select-list-over-an-endless-recursion.md)
+- [C135: a correlated subquery of a volatile view loses its guard](bugs/C135-volatile-view-loses-its-guard.md)
+- [C136: an unread volatile column makes a correlated subquery quadratic](bugs/C136-unread-volatile-column-is-quadratic.md)
+- [C137: statement_timeout counts the pause before Sync](bugs/C137-pause-before-sync-times-out.md)
+- [C138: a postponed subquery makes a join 55 times slower](bugs/C138-postponed-subquery-slows-a-join.md)
+- [C139: the unchanged statement of a stored view fails](bugs/C139-stored-statement-cannot-be-repeated.md)
+- [C140: a command that has succeeded ends with SIGSEGV](bugs/C140-command-crashes-at-exit.md)
+- [C141: an archive that begins while one worker is down fails every backup](bugs/C141-archive-from-an-outage-fails-backups.md)
+- [C142: the archive of a view fills a small disk and stops the writes to other tables](bugs/C142-view-archive-stops-other-writes.md)
+- [C143: writes to a small retained table stall with a third of the disk free](bugs/C143-retained-table-stalls-on-a-small-disk.md)
+- [C144: a member with a full disk blocks the drain of another, and then its own](bugs/C144-full-member-blocks-drains.md)
+- [C145: no leader is elected if the holder of the floor answers, but its fsync blocks](bugs/C145-blocked-floor-holder-prevents-election.md)
+- [C148: LIMIT does not stop the join of a finite recursion](bugs/C148-limit-does-not-stop-the-join-of-a-recursion.md)
+- [C149: an unread volatile column of a correlated WITH query gives 0A000](bugs/C149-unread-volatile-column-of-a-with-query.md)
+- [C150: a large transaction with a failed statement does not commit beside frequent DDL](bugs/C150-failed-statement-conflicts-with-any-ddl.md)
+- [C151: a replaced setting counts toward the size limit](bugs/C151-replaced-setting-counts-toward-limit.md)
+- [C152: a cancel does not reach a frontend that is cut off from the coordinators](bugs/C152-cancel-skips-disconnected-frontend.md)
+- [C153: CASE does not guard a volatile plan that two references share](bugs/C153-case-does-not-guard-shared-plan.md)
+- [C154: a correlated WITH query that reads another one scans its table](bugs/C154-chained-with-scans-table.md)
+- [C155: the first view of a new deployment finds no cluster](bugs/C155-first-view-finds-no-cluster.md)
+- [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
+- [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
+- [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
+- [D4: a log loses its data to its own target membership](bugs/D4-log-membership.md)
+- [D5: a write or DDL commits long after its caller has gone](bugs/D5-commits-after-the-caller-has-gone.md)
+- [D6: resent DDL runs twice](bugs/D6-resent-ddl-runs-twice.md)
+- [D7: `PASSWORD NULL` is never stored](bugs/D7-removed-password-returns.md)
+- [D8: a restore overwrites another deployment's rows](bugs/D8-restore-writes-to-another-deployment.md)
+- [D9: a drain ends before the new membership is committed](bugs/D9-drain-before-commit.md)
+- [D10: /readyz returns 200 before the archives are copied](bugs/D10-ready-before-archives-are-copied.md)
+- [D11: a drain or a restore succeeds and has lost retained history](bugs/D11-expired-base-snapshot.md)
+- [D12: a drain does not move spilled changes](bugs/D12-drain-drops-spilled-changes.md)
+- [D13: an archive gains a snapshot every 30 s](bugs/D13-archive-grows-without-changes.md)
+- [D14: replays of stacked views deadlock](bugs/D14-replays-deadlock.md)
+- [D15: a replay gives up all its times at the first error](bugs/D15-replay-gives-up.md)
+- [D16: an archive above the history budget is never copied](bugs/D16-large-archive-is-never-copied.md)
+- [D17: an unchanged `CREATE OR REPLACE` deletes a view's history](bugs/D17-unchanged-view-is-replaced.md)
+- [D18: `COPY ... WITH (CHANGES)` alters an omitted column](bugs/D18-partial-upsert-alters-added-column.md)
+- [D19: the feed loader skips the first rows of a second file](bugs/D19-feed-loader-skips-rows.md)
+- [D20: `CASCADE` drops relations that were committed after the statement](bugs/D20-cascade-drops-later-relations.md)
+- [D21: a subscriber cannot resume from a recent progress row](bugs/D21-subscribers-lose-their-position.md)
+- [D22: a resume needs the history of an input that the optimizer has removed](bugs/D22-resume-with-removed-input.md)
+- [D23: a restore changes the default cluster](bugs/D23-restore-changes-the-default-cluster.md)
+- [D24: a long compute outage ends a subscription](bugs/D24-compute-outage-ends-subscriptions.md)
+- [D25: a worker copies no archive for up to 80 s after its full disk has space again](bugs/D25-archive-copy-waits-after-a-full-disk.md)
+- [D26: after a restore, retained history is not readable through a plain view](bugs/D26-restore-hides-history-behind-plain-views.md)
+- [D27: a subscriber of a join cannot resume after a long outage of one log](bugs/D27-other-inputs-of-a-subscription-expire.md)
+- [D28: a backup omits retained history while its archivers are down](bugs/D28-backup-omits-history-of-down-workers.md)
+- [D29: a view without a backlog of its own is rebuilt, and ends its subscriber](bugs/D29-caught-up-view-ends-its-subscriber.md)
+- [D30: a new replica of a log alone declares a held time compacted](bugs/D30-new-replica-alone-ends-a-stream.md)
+- [D33: a restore archives its own load, and the quota deletes the restored history](bugs/D33-restore-exceeds-history-quota.md)
+- [D34: a sole replica discards its corrupt files while it is being replaced](bugs/D34-replaced-sole-replica-discards-corrupt-log.md)
+- [D35: the feed loader stores the incomplete last line of a growing file](bugs/D35-feed-loader-stores-a-partial-line.md)
+- [D36: an outage expires no deadline while the timeline is ahead of the wall clock](bugs/D36-outage-takes-no-time-on-the-timeline.md)
+- [D37: a target that has run for long expires the restored history at once](bugs/D37-old-target-expires-restored-history.md)
+- [D38: a drain ends, and a replica is ready, before that replica can recover from its disk](bugs/D38-retirement-before-the-successors-checkpoint.md)
+- [D41: psql's `\copy` of a UTF-16 file succeeds and loads nothing](bugs/D41-truncated-utf16-loads-no-rows.md)
+- [D42: a damaged spill file leaves a gap in a view's retained history](bugs/D42-damaged-spill-loses-retained-history.md)
+- [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
+- [K2: damage to the last fsynced batch passes for a torn tail](bugs/K2-damaged-last-batch.md)
+- [K3: a forced rejoin of a coordinator on a rolled-back disk loses cuts](bugs/K3-forced-rejoin-on-an-old-disk.md)
+- [K4: a checkpoint on a nearly full disk omits retained history](bugs/K4-checkpoint-omits-retained-history.md)
+- [K5: a replay starts after the since of its input](bugs/K5-replay-margin-leaves-gap.md)
+- [K6: a definition that one build cannot load is lost for all builds](bugs/K6-unloadable-definition.md)
+- [K7: a position of a restored deployment continues on the original](bugs/K7-resume-on-the-original.md)
+- [K8: the upgrade from format 1 guesses a view's time zone](bugs/K8-upgrade-guesses-the-time-zone.md)
+- [K9: a materialized view fails on a row that no result needs](bugs/K9-unneeded-errors-in-views.md)
+- [K10: listed differences from PostgreSQL give other results without an error](bugs/K10-listed-differences.md)
+- [K11: a privilege is used after an acknowledged `REVOKE`](bugs/K11-revocation-not-applied.md)
+- [K12: every role reads all system relations and the web page](bugs/K12-system-relations-are-public.md)
+- [K13: a log's leadership flaps while one worker refuses connections](bugs/K13-leadership-flaps.md)
+- [K14: a node that starts on an empty, full disk exits](bugs/K14-start-on-a-full-disk.md)
+- [K15: a worker in a crash loop registers twice within one cut](bugs/K15-two-registrations-in-one-cut.md)
+- [K16: a worker that was only cut off exits after its exclusion](bugs/K16-excluded-worker-exits.md)
+- [K17: one dead coordinator and one restart stop the deployment](bugs/K17-two-of-three-coordinators-stop.md)
+- [K18: all reads time out under the operations mix at 1.5 million changes/s](bugs/K18-reads-time-out-under-overload.md)
+- [K19: a repartitioning, a drain and a restore do not finish on a nearly full disk](bugs/K19-nearly-full-disk.md)
+- [K20: some partial partitions stall clients for as long as they last](bugs/K20-partial-partitions.md)
+- [K21: no frontend accepts a session at a round trip of 320 ms](bugs/K21-slow-links.md)
+- [K22: a failed read of a log segment ends the whole ingest worker](bugs/K22-failed-segment-read.md)
+- [K23: a new partitioned view is rebuilt with `--rebuild-lookback=0s`](bugs/K23-rebuild-without-lookback.md)
+- [K24: views and streams that are behind can starve](bugs/K24-background-streams-starve.md)
+- [K25: an open transaction gets 72000 when an unreplicated view is rebuilt](bugs/K25-rebuild-ends-transactions.md)
+- [K26: some statements never commit beside other writers](bugs/K26-statements-never-commit.md)
+- [K27: a log leader that is mostly paused is never replaced](bugs/K27-paused-leader-stays.md)
+- [K28: a frontend may wait without end for an old catalog version](bugs/K28-old-catalog-version.md)
+- [K29: losing two machines at peak load stalls writes for 25 s](bugs/K29-two-machines-at-peak.md)
+- [K30: leaked holds were never run at full size](bugs/K30-leaked-holds-at-full-size.md)
+- [K31: nothing limits a node's total memory](bugs/K31-no-total-memory-limit.md)
+- [K32: logs stay after their tables are dropped](bugs/K32-logs-are-never-removed.md)
+- [K33: upserts of different columns build a row of nearly 32 MiB](bugs/K33-row-above-the-limit.md)
+- [W1: `ORDER BY ... LIMIT` returns other rows once an index exists](bugs/W1-fixed-sort-column.md)
+- [W2: the plan cache changes the rows of `ROLLUP`, `CUBE` and `GROUPING SETS`](bugs/W2-literal-template-and-grouping-sets.md)
+- [W3: a parameter that is used with two types is truncated](bugs/W3-shared-parameter-is-truncated.md)
+- [W4: a stale read sees a transaction's DDL without its rows](bugs/W4-stale-read-sees-ddl-without-rows.md)
+- [W5: a subscription with a whole-row reference is wrong after `ADD COLUMN`](bugs/W5-whole-row-subscription-after-add-column.md)
+- [W6: the upgrade from format 1 changes the rows of right views](bugs/W6-upgrade-rebinds-views-wrongly.md)
+- [W7: `AS OF` a time during a restore returns a partly loaded table](bugs/W7-restore-exposes-partial-tables.md)
+- [W8: a recomputed view has rows or errors that the stored one lacks](bugs/W8-recomputed-view-differs.md)
+- [W9: a cursor that `Bind` opens returns later writes](bugs/W9-portal-sees-later-writes.md)
+- [W10: a string commits although other DDL changed the effect of its DDL](bugs/W10-ddl-string-skips-recheck.md)
+- [W11: a running `COPY` is bound again at its end](bugs/W11-copy-is-bound-again.md)
+- [W12: `last_commit_timestamp` shows an unpublished time](bugs/W12-unpublished-commit-timestamp.md)
+- [W13: a backup of a clone contains the original's rows](bugs/W13-backup-of-a-clone.md)
+- [W14: errors of rows that a transaction does not see, and missed errors of views](bugs/W14-errors-after-own-writes.md)
+- [W15: a partitioned view fails only in part](bugs/W15-json-operator-in-partitioned-view.md)
+- [W16: grouping sets confuse keys, and `NOT IN` ignores the NULL of a constant key](bugs/W16-grouping-set-key-identity.md)
+- [W17: a column in an `IN` list changes how its constants compare](bugs/W17-in-list-with-a-column.md)
+- [W18: a filter moves into a shared `WITH` query](bugs/W18-query-without-columns-is-a-gate.md)
+- [W19: a volatile function is called once for each copy of a plan, or once for equal rows](bugs/W19-volatile-calls-and-copies.md)
+- [W20: `first_value` and `last_value` drop the padding of `char(n)`](bugs/W20-window-value-padding.md)
+- [W21: `EXECUTE` converts through text, and two settings have other values](bugs/W21-execute-arguments-and-settings.md)
+- [W22: sums of multiplicities wrap](bugs/W22-multiplicities-wrap.md)
+- [W23: valid query forms give other rows or errors, or never end](bugs/W23-valid-forms-give-errors.md)
+- [W24: a query that is folded from the catalog misses acknowledged DDL](bugs/W24-constant-query-old-catalog.md)
+- [W25: `COPY` exchanges day and month if the zone's name contains a month](bugs/W25-zone-name-with-a-month.md)
+- [W26: `Parse` and `Close` take effect after a failing query of a pipeline](bugs/W26-skipped-messages-take-effect.md)
+- [W27: DDL that is open across a restore commits with a restored OID](bugs/W27-open-ddl-survives-restore.md)
+- [W28: a damaged `manifest.json` passes verification](bugs/W28-damaged-manifest.md)
+- [W29: indexes make an `OR` raise a suppressed error](bugs/W29-index-exposes-error-in-or.md)
+- [W30: a temporal view differs from its query if its clock overflows](bugs/W30-clock-overflow.md)
+- [W31: a prepared literal follows `SET TimeZone`, and four smaller differences](bugs/W31-prepared-literal-and-small-forms.md)
+- [W32: a prepared `AS OF mz_now()` misses acknowledged writes](bugs/W32-as-of-mz-now-is-stale.md)
+- [W33: some comparisons with `mz_now()` are not validated](bugs/W33-unvalidated-clock-comparisons.md)
+- [W34: a cursor survives `ROLLBACK TO`](bugs/W34-cursor-survives-rollback.md)
+- [W35: an earlier restore writes history after another has finished](bugs/W35-earlier-restore-writes-history.md)
+- [W36: the readers of one subquery get different rows among ties](bugs/W36-column-pruning-changes-ties.md)
+- [W37: a key-only `D` row follows the column order](bugs/W37-order-of-key-only-deletes.md)
+- [W39: a resume across an upgrade retracts rows that were never sent](bugs/W39-resume-across-an-upgrade.md)
+- [W40: an undefined setting fails a query from a branch that is not taken](bugs/W40-unevaluated-setting.md)
+- [W41: aggregates with the same `ORDER BY` pair the values of different rows](bugs/W41-aggregates-with-equal-sort-keys.md)
+- [W43: five small differences in whole rows, grouping sets, `USING` and `mz_now()`](bugs/W43-small-sql-differences.md)
+- [W45: an open transaction uses a dropped relation](bugs/W45-transaction-uses-dropped-relation.md)
+- [W46: a blind write's `RETURNING *` lacks a column that was added before its commit](bugs/W46-returning-lacks-added-column.md)
+- [W50: an autocommit write reports an error after it has committed](bugs/W50-error-after-the-commit.md)
+- [W51: a transaction commits to a table that DDL has hidden in its search path](bugs/W51-write-commits-to-a-hidden-table.md)
+- [W52: `SET DateStyle` makes a transaction strict and keeps its stale snapshot](bugs/W52-date-style-keeps-a-stale-snapshot.md)
+- [W53: `current_setting` of a parameter or an expression misses an application's setting](bugs/W53-current-setting-of-an-expression.md)
+- [W54: `RESET ALL` under a savepoint gives a strict transaction a stale snapshot](bugs/W54-reset-all-under-a-savepoint.md)
+- [W57: a resume between two `ADD COLUMN` statements retracts a row that was never sent](bugs/W57-resume-between-added-columns.md)
+- [W60: after the upgrade, a partitioned view has two answers](bugs/W60-upgraded-view-has-two-tie-orders.md)
+- [W61: a whole row and a column of `USING` differ from PostgreSQL under `GROUP BY`](bugs/W61-grouped-whole-row-and-using.md)
+- [W62: a stored view's long predicate no longer prevents an error below a barrier](bugs/W62-slow-predicate-no-longer-guards.md)
+- [W63: a recursion with an empty first term omits the constant rows of its second](bugs/W63-recursion-with-an-empty-first-term.md)
+- [W70: JDBC reads the value of another column from `SELECT * ... AS OF ?`](bugs/W70-cached-description-of-as-of.md)
+- [W71: a resume continues on another relation](bugs/W71-resume-on-a-hiding-relation.md)
+- [W72: a natural join that gains a key and a result column resumes on other rows](bugs/W72-natural-join-gains-key-and-column.md)
+- [W73: a restore forgets the upgrade, so a subscription mixes two builds](bugs/W73-restore-forgets-upgrade.md)
+- [W74: a resume gets another value of `current_schema()`](bugs/W74-resume-changes-current-schema.md)
+- [W75: a recursion with an empty first term, reported again](bugs/W75-duplicate-of-W63.md)
+- [W76: an interval of 100 hours or more sets another time zone](bugs/W76-interval-time-zone-wraps.md)
+- [W80: SET TIME ZONE ignores the qualifier of its interval](bugs/W80-time-zone-ignores-interval-qualifier.md)
+- [W83: a resume continues on the history that a restore has brought](bugs/W83-resume-across-restore-into-same-deployment.md)
+- [W84: after a rollback of all directories, the timeline issues the lost timestamps again](bugs/W84-rollback-leaves-no-gap.md)
+- [W85: a row gets the result of another row whose value compares as equal](bugs/W85-equal-values-share-a-result.md)
+- [W86: a sort key with COLLATE refers to the output column](bugs/W86-collate-sorts-by-the-output-column.md)
+- [W87: a correlated subquery misses the volatile calls of a view or VALUES](bugs/W87-volatile-view-in-a-correlated-subquery.md)
+- [W88: three forms of GROUP BY differ from PostgreSQL](bugs/W88-three-forms-of-group-keys.md)
+- [W89: SHOW CREATE TABLE loses the zone of a default's literal](bugs/W89-show-create-table-loses-the-zone.md)
+- [W90: a volatile input of IN or of a recursive term is evaluated too often](bugs/W90-volatile-input-evaluated-too-often.md)
+- [W91: a statement that failed in a savepoint is not validated against concurrent DDL](bugs/W91-failed-statement-is-not-validated.md)
+- [W92: an expression over a constant key of a rollup differs from PostgreSQL](bugs/W92-constant-rollup-key.md)
+- [W93: stored views with COLLATE sort keys or ROW group keys fail or change their rows](bugs/W93-stored-views-with-earlier-keys.md)
+- [W98: each reference to a correlated WITH query evaluates its nested volatile WITH query again](bugs/W98-nested-with-query-repeats-volatile-call.md)
+- [W99: a slow clock that is corrected during an outage moves the timeline ahead](bugs/W99-corrected-clock-moves-timeline-ahead.md)
+- [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
+- [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
+- [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
+- [X4: DDL in an open transaction switches off the check of a `REVOKE`](bugs/X4-own-ddl-hides-revocation.md)
+- [X5: three kinds of errors quote hidden values](bugs/X5-errors-quote-hidden-values.md)
+- [X6: a running plan lacks the barrier that a `REVOKE` calls for](bugs/X6-running-plans-lack-a-barrier.md)
+- [X7: row counts spell out values after a `REVOKE`](bugs/X7-statistics-reveal-values.md)
+- [X8: `tidemark status` writes a name's control characters to the terminal](bugs/X8-status-prints-control-characters.md)
+- [X9: a timeout shows the rows that a barrier view hides](bugs/X9-timeout-reveals-hidden-rows.md)
+- [X10: a conflict shows the rows that a barrier view hides](bugs/X10-conflict-reveals-hidden-rows.md)
+- [X11: a restore makes the password file valid again](bugs/X11-restore-revives-removed-password.md)
+- [X12: an index belongs to its creator](bugs/X12-index-belongs-to-its-creator.md)
+- [X13: an owner runs DDL without privileges on the schema](bugs/X13-ddl-without-schema-privileges.md)
+- [X14: CREATE OR REPLACE VIEW requires USAGE on the schema](bugs/X14-replacing-a-view-requires-usage.md)
