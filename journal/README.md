@@ -9,6 +9,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 ## Decisions
 
 - [Backup and restore](decisions/backup.md)
+- [Benchmark runs before a32ec70](decisions/benchmark-runs.md)
 - [Large COPY input and large subscription snapshots](decisions/bulk-rows.md)
 - [Validating the catalog at commit](decisions/catalog-validation.md)
 - [Checking where features meet](decisions/checking-feature-intersections.md)
@@ -48,6 +49,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Large transactions beside small ones](decisions/large-transactions.md)
 - [The layout of the crates](decisions/layout.md)
 - [The throughput and the CPU cost of a log](decisions/log-throughput.md)
+- [The manual is divided by reader, and its examples are tests](decisions/manual.md)
 - [Memory accounts](decisions/memory-accounts.md)
 - [The HTTP port, readiness and the web page](decisions/monitoring.md)
 - [Moving ranges, hot keys and subscribers of serving copies](decisions/moving-ranges.md)
