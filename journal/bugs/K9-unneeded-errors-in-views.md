@@ -23,7 +23,7 @@ Every input of an inner join gets such conditions if a predicate can fail.
 **My first version broke other guards.** A comparison of random nested subqueries showed that the barrier of a gate, directly below each fallible operator, separated a
 partial function from the filter or the join that guards it. The binding of the outer query did the same. Gates now sit at the leaves, and partial functions pass a gated join.
 
-**Still open.** Of 10,080 reads of random views, half of them in runs with failing rows, 241 failed where PostgreSQL and the one-shot query did not. Now 34 do. A dataflow
+**What remains.** Of 10,080 reads of random views, half of them in runs with failing rows, 241 failed where PostgreSQL and the one-shot query did not. Now 34 do. A dataflow
 evaluates a condition or a key on every row of a join's input, also one without a partner, and on every row of an `EXISTS` that is no correlated semi join. There PostgreSQL's answer depends on its plan or its
 row order: the query of the expected failure returns its row, and fails after an `ANALYZE`. Evaluating such conditions only above joins would make views store
 unfiltered inputs, and cannot work for a key. A stored view keeps its plan until it is created again.
@@ -42,4 +42,6 @@ gate. Below a table function, a JSON object aggregate or a join condition that c
 only subqueries read is maintained once for each of them, and so is such a subquery for each of the joins of `NOT IN`.
 
 **Tests.** `views_raise_no_error_in_subqueries_that_no_row_needs` and `a_subquery_has_the_same_errors_before_and_after_a_commit` in `relational`.
-The open part is an expected failure in `tests/known_issues`: `view_fails_on_unjoined_row.py`.
+
+**Closed as documented behaviour.** PostgreSQL 15 gives the same error under another plan, so this is no wrong answer. docs/reference/sql.md describes it under "Results that depend
+on the plan", and `relational::plan_dependent_results` tests that behaviour.

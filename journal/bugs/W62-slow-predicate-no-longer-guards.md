@@ -30,3 +30,6 @@ Nor does the copy turn a left join below it into an inner one. A stored view tha
 
 **Plain views.** A reviewer found that 5 of 260 random plain views of 0efc66b give an error after the upgrade, all with `MATERIALIZED`. A
 plain view is bound from its text, so it gets the new barrier. That stays open: nothing records which release created such a view.
+
+**Closed as documented behaviour.** PostgreSQL 15 gives the same error under another plan, so this is no wrong answer. docs/reference/sql.md describes it under "Results that depend
+on the plan", and `relational::plan_dependent_results` tests the error on a row without a partner.

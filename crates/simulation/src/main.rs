@@ -1,5 +1,5 @@
 //! The simulator: the production code of a whole cluster in one process, under the history checker, from one seed.
-//! docs/simulator.md describes its use.
+//! docs/internals/simulator.md describes its use.
 
 mod entropy;
 mod faults;

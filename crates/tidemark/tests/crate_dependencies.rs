@@ -1,4 +1,4 @@
-//! The layers of the workspace, as docs/architecture.md states them.
+//! The layers of the workspace, as docs/internals/architecture.md states them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;

@@ -1,5 +1,5 @@
 //! The short fault suite: real processes under load, with every history checked.
-//! `tidemark-checker faults` runs the long one; see docs/reliability.md.
+//! `tidemark-checker faults` runs the long one; see docs/internals/fault-testing.md.
 
 use std::time::Duration;
 

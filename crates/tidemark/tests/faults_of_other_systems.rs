@@ -1,4 +1,4 @@
-//! Defects that other streaming databases shipped. docs/reliability.md maps each to its test.
+//! Defects that other streaming databases shipped. docs/internals/fault-testing.md maps each to its test.
 
 use std::time::{Duration, Instant};
 

@@ -18,6 +18,7 @@ mod isolation;
 mod lagging_reads;
 mod large_transactions;
 mod logs;
+mod manual;
 mod numbers;
 mod operations;
 mod overloaded_views;

@@ -2,7 +2,7 @@
 //!
 //! `recorded.tsv` holds a sample of PostgreSQL's answers, so the default tests need no server. The
 //! ignored test starts a temporary server and runs every generated case. It fails on each difference
-//! that neither [`number_differences`] nor [`text_differences`] explains. `docs/functions.md` has the command.
+//! that neither [`number_differences`] nor [`text_differences`] explains. See `docs/internals/conformance.md`.
 
 mod case;
 mod generate;

@@ -1,4 +1,4 @@
-//! The differences in numbers, dates, times and intervals that `docs/functions.md` lists.
+//! The differences in numbers, dates, times and intervals that `docs/reference/functions.md` lists.
 
 use tidemark_repr::{Arena, Interval, Numeric};
 

@@ -1,4 +1,4 @@
-//! The differences in strings, patterns, JSON and arrays that `docs/functions.md` lists.
+//! The differences in strings, patterns, JSON and arrays that `docs/reference/functions.md` lists.
 
 use crate::case::{Answer, Case};
 

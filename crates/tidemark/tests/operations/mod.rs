@@ -1,4 +1,4 @@
-//! The procedures of `docs/operations.md`, against real processes.
+//! The procedures of `docs/operations/procedures.md`, against real processes.
 
 mod alerts;
 mod backup;

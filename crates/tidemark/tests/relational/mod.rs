@@ -1,6 +1,7 @@
 //! Row order, guarded errors and name resolution, compared with PostgreSQL in queries and in materialized views.
 
 mod gated_views;
+mod plan_dependent_results;
 mod template_comparison;
 mod tied_rows;
 mod volatile_with_queries;
