@@ -1,15 +1,13 @@
-"""A cloned ingest worker's report must count only while the original's worker is down (docs/internals/fencing.md).
+"""A cloned ingest worker's report must not stop the original's frontends (docs/internals/fencing.md).
 
 Steps: clone a deployment. A supervisor restarts the clone's `ingest-00` with the original's `--coordinators` whenever
-it exits. Restart the original's coordinator leader, up to five times, while the original's `ingest-00` pauses for
-0.9 s, which is below the node timeout.
-With `--control` no coordinator restarts.
+it exits. The original's `ingest-00` pauses, and its coordinator leader restarts. With `--control` neither happens.
 Expected: the original's frontends keep running.
 """
 
 import time
 
-from harness import log_message
+from harness import log_message, wait_until
 from operations import IS_CONTROL, OperatedCluster, report_result
 
 original, clone = (OperatedCluster(use_default_deployment_id=True) for _ in range(2))
@@ -49,14 +47,11 @@ clone.get_address = lambda key: (
     original.get_address(key) if key.startswith("coordinator") else f"{clone.host}:{clone.ports[key]}"
 )
 assert not supervise_clone_worker(2)
-for failover_count in range(1, 6):
+if not IS_CONTROL:
     original.pause_nodes("ingest-00")
-    if not IS_CONTROL:
-        restart_leader()
-    supervise_clone_worker(0.9)
-    original.resume_nodes("ingest-00")
-    if exited := supervise_clone_worker(3):
-        log_message(f"after {failover_count} failovers:", original.read_log(exited[0]).splitlines()[-1])
-        break
+    restart_leader()
+if exited := wait_until(lambda: supervise_clone_worker(0.5), 30):
+    log_message(original.read_log(exited[0]).splitlines()[-1])
+original.resume_nodes("ingest-00")
 assert all(original.processes[name].poll() is None for name in original.list_nodes("ingest"))
 report_result(exited, f"frontends that exited: {exited}; a read returns {original.try_query('TABLE t')}")

@@ -38,14 +38,18 @@ def check_k17():
 
 def check_k20():
     cluster = create_cluster(use_proxies=True)
-    if not is_control:
-        cluster.set_partition((["frontend-00"], [cluster.find_coordinator_leader()]))
-    time.sleep(1)
     sql = "CREATE TABLE IF NOT EXISTS u (k int); INSERT INTO u VALUES (1)"
-    return (
-        not harness.wait_until(lambda: not is_error(cluster.try_query(sql)), 15)
-        and "no transaction with DDL committed within 15 s"
-    )
+    # An election on a busy machine ends the fault, so only an attempt under one leader counts.
+    for _ in range(5):
+        leader = cluster.find_coordinator_leader()
+        if not is_control:
+            cluster.set_partition((["frontend-00"], [leader]))
+        time.sleep(1)
+        if not harness.wait_until(lambda: not is_error(cluster.try_query(sql)), 15):
+            return "no transaction with DDL committed within 15 s"
+        if cluster.find_coordinator_leader() == leader:
+            return False
+    raise RuntimeError("the coordinator leader changed during every attempt")
 
 
 checks = {name[6:].upper(): function for name, function in list(globals().items()) if name.startswith("check_k")}

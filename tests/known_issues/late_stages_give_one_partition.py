@@ -7,7 +7,7 @@ import sys
 
 from answer_helpers import exit_with_verdict, start_small_cluster
 
-SLOW_VIEW_COUNT = 6
+SLOW_VIEW_COUNT = 20
 DEFINITION = (
     "CREATE MATERIALIZED VIEW {} WITH (PARTITIONS = 2) AS SELECT dock, count(*) FROM scans WHERE {} GROUP BY dock"
 )

@@ -1,15 +1,13 @@
 """An overloaded view must slow the writers of its input, so that it stays readable.
 
-Steps: for 12 s, a writer updates a table about ten times as fast as a join of it can follow.
-With --control it writes at a fortieth of that rate.
-Expected: a read of the view that starts after 8 s returns within 4 s.
+Steps: a writer updates a table as fast as it can, until a join of it has 120 s of CPU time to spend on those updates.
+With --control it writes once.
+Expected: a read of the view that starts after the last write returns within 4 s.
 """
-
-import threading
-import time
 
 from harness import Cluster, is_error
 from operations import IS_CONTROL, report_result
+from stress_helpers import measure_cpu_seconds
 
 cluster = Cluster(frontend_count=1)
 connection = cluster.open_connection(socket_timeout=60)
@@ -21,23 +19,9 @@ query = "SELECT sum((scans.id + weight) * rates.id % 1009) FROM scans JOIN rates
 connection.run_query(f"CREATE MATERIALIZED VIEW costs AS {query}")
 connection.run_query("TABLE costs")
 UPDATE = "UPDATE scans SET weight = weight + 1"
-start_time = time.monotonic()
-connection.run_query(UPDATE)
-connection.run_query("TABLE costs")
-step_seconds = time.monotonic() - start_time
-end_time = time.monotonic() + 12
-
-
-def update_scans():
-    while time.monotonic() < end_time:
-        connection.run_query(UPDATE)
-        time.sleep(step_seconds * (4 if IS_CONTROL else 0.1))
-
-
-writer = threading.Thread(target=update_scans)
-writer.start()
-time.sleep(8)
+step_seconds = measure_cpu_seconds(cluster, "compute-00", connection, UPDATE, "TABLE costs")
+for _ in range(1 if IS_CONTROL else int(120 / step_seconds)):
+    connection.run_query(UPDATE)
 result = cluster.try_query("TABLE costs", timeout=4)
-writer.join()
 assert not is_error(result) or result.state == "57014", result
 report_result(is_error(result), f"the read gives {result}")

@@ -1,7 +1,7 @@
 """Open transactions must survive the rebuild of a view that they read.
 
-Steps: the snapshot of a view takes a fraction of a second. Transactions at different times, which together need 30 s of
-snapshots, outlast the default history. The view's worker restarts, and all of them read it. With --control there are two.
+Steps: the snapshot of a view takes a fraction of a second. Transactions at different times, which together need 40 s of
+CPU time, outlast the default history. The view's worker restarts, and all of them read it. With --control there are two.
 Expected: no read fails.
 """
 
@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster, is_error, wait_until
 from operations import IS_CONTROL, report_result
+from stress_helpers import measure_cpu_seconds
 
 flags = {"coordinator": ["--default-history=1s"], "compute": ["--rebuild-lookback=0s"]}
 cluster = Cluster(frontend_count=1, flags=flags)
@@ -17,10 +18,9 @@ connection = cluster.open_connection(socket_timeout=60)
 connection.run_query("CREATE TABLE scans (id int PRIMARY KEY, dock int)")
 connection.run_query("INSERT INTO scans SELECT id, id % 4 FROM generate_series(1, 3600) id")
 query = "SELECT sum(a.id * b.id % 1009) FROM scans a JOIN scans b USING (dock)"
-start_time = time.monotonic()
-connection.run_query(f"CREATE MATERIALIZED VIEW pairs AS {query}")
-connection.run_query("TABLE pairs")
-transaction_count = 2 if IS_CONTROL else min(200, 4 + int(30 / (time.monotonic() - start_time)))
+statements = f"CREATE MATERIALIZED VIEW pairs AS {query}", "TABLE pairs"
+snapshot_seconds = measure_cpu_seconds(cluster, "compute-00", connection, *statements)
+transaction_count = 2 if IS_CONTROL else min(400, 4 + int(40 / snapshot_seconds))
 transactions = [cluster.open_connection(socket_timeout=120) for _ in range(transaction_count)]
 for transaction in transactions:
     transaction.run_query("SET idle_in_transaction_session_timeout = 0")

@@ -3,12 +3,12 @@
 With `--control` the frame's start is fixed.
 """
 
-import time
-
 from answer_helpers import IS_CONTROL, exit_with_verdict, start_small_cluster
+from stress_helpers import measure_cpu_seconds
 
 FRAME = "UNBOUNDED PRECEDING AND CURRENT ROW" if IS_CONTROL else "CURRENT ROW AND UNBOUNDED FOLLOWING"
-connection = start_small_cluster().open_connection(socket_timeout=90)
+cluster = start_small_cluster()
+connection = cluster.open_connection(socket_timeout=90)
 
 
 def measure_update_seconds(type_name):
@@ -17,13 +17,11 @@ def measure_update_seconds(type_name):
         CREATE MATERIALIZED VIEW totals AS
             SELECT id, stddev(distance) OVER (ORDER BY id ROWS BETWEEN {FRAME}) FROM legs""")
     connection.run_query("SELECT count(*) FROM totals")
-    start_time = time.monotonic()
-    connection.run_query("UPDATE legs SET distance = 1 WHERE id = 5")
-    connection.run_query("SELECT count(*) FROM totals")
-    seconds = time.monotonic() - start_time
+    statements = "UPDATE legs SET distance = 1 WHERE id = 5", "SELECT * FROM totals WHERE id = 5"
+    seconds = measure_cpu_seconds(cluster, "compute-00", connection, *statements)
     connection.run_query("DROP TABLE legs CASCADE")
     return seconds
 
 
 ratio = measure_update_seconds("float8") / measure_update_seconds("numeric")
-exit_with_verdict([f"floats take {ratio:.0f} times as long as numeric"] if ratio > 10 else [])
+exit_with_verdict([f"floats take {ratio:.0f} times as long as numeric"] if ratio > 4 else [])

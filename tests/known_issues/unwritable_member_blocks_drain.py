@@ -17,7 +17,7 @@ FILE_LIMIT_BYTES = 128 << 10
 
 cluster = OperatedCluster(frontend_count=1, extra_keys=[SPARE_NODE])
 cluster.open_connection().run_query("CREATE TABLE t (note text); INSERT INTO t VALUES ('')")
-cluster.wait_until_ready(10)
+cluster.wait_until_ready()
 cluster.kill_nodes(UNWRITABLE_NODE)
 # More rows than that member can receive without a write, so that it never catches up.
 connection = cluster.open_connection()

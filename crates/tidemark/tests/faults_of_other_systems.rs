@@ -177,6 +177,7 @@ async fn a_subscriber_that_stops_reading_gets_an_error_and_uses_bounded_memory()
     let budget = "--set=ingest.history-budget-bytes=8000000";
     let (cluster, writer) = start_with_schema(&[SHORT_HISTORY[0], SHORT_HISTORY[1], budget]).await;
     let subscriber = cluster.connect(1).await;
+    query_rows(&subscriber, "SET idle_in_transaction_session_timeout = 0").await;
     query_rows(&subscriber, "BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE docks; FETCH 1 changes").await;
     let memory_sql = "SELECT memory_bytes FROM tidemark.nodes WHERE name = 'frontend-1'";
     let initial_bytes = query_integer(&writer, memory_sql).await;
