@@ -2,8 +2,11 @@
 """Raises the write rate of `--mix operations` at once, and prints what dashboards and the placement do around that step.
 
 The ingest workers get a third of the available cores, and all other nodes and the driver the rest, so that snapshots
-compete with writes as they do on separate machines. Rows, rates and workers grow with the number of cores. The higher
-rate makes the joins of whole feeds expensive enough to be split. It needs Linux, psql and at least 3 cores.
+compete with writes as they do on separate machines. Rows, rates and workers grow with the number of cores.
+
+On the `hiloft` layout, the step makes about 15 views so expensive that the coordinator splits them. One machine cannot
+carry that rate, so the script sets `PARTITIONS` on the most expensive views at the step. `--split-views=0` is the control
+run, which leaves all decisions to the coordinator. It needs Linux, psql and at least 3 cores.
 
 Each line covers WINDOW_SECONDS and has the latencies of its worst second, in milliseconds. A split counts when it takes
 over, and a move or a rebuild when its replica is placed.
@@ -27,6 +30,7 @@ from sweep import format_flags, format_latency, merge_flags
 
 WINDOW_SECONDS = 5
 POLL_SECONDS = 1
+SPLIT_PARTITION_COUNT = 4
 # The partitions of each collection, each with one of its nodes.
 Placements = dict[str, set[tuple[str, str]]]
 # The number of splits or of moves, by the index of the window.
@@ -53,12 +57,15 @@ def fetch_placements(address: str) -> Placements:
     return placements
 
 
-def run_phase(command: list[str], address: str) -> EventCounts:
-    """Runs the driver `command`, and counts the changes of the placement meanwhile."""
+def run_phase(command: list[str], address: str, sql: str) -> EventCounts:
+    """Runs the driver `command` and after the first window `sql`, and counts the changes of the placement meanwhile."""
     counts: EventCounts = collections.Counter()
     placements, start_time = fetch_placements(address), time.monotonic()
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as driver:
         while driver.returncode is None:
+            if sql and time.monotonic() > start_time + WINDOW_SECONDS:
+                run_sql(address, sql)
+                sql = ""
             for name, replicas in fetch_placements(address).items():
                 window, previous = int(time.monotonic() - start_time) // WINDOW_SECONDS, placements.get(name, replicas)
                 if dict(previous).keys() == dict(replicas).keys():
@@ -107,9 +114,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary")
     parser.add_argument("--low-rate", type=int, default=8_000 * core_count, help="changes/s before the step")
-    parser.add_argument("--high-rate", type=int, default=30_000 * core_count, help="changes/s after the step")
+    parser.add_argument("--high-rate", type=int, default=22_000 * core_count, help="changes/s after the step")
     parser.add_argument("--low-seconds", type=int, default=15)
     parser.add_argument("--high-seconds", type=int, default=60)
+    parser.add_argument("--split-views", type=int, default=15, help="the number of views that are split at the step")
     parser.add_argument("--ingest-cores", type=int, default=core_count // 3)
     parser.add_argument("--cluster", default="", help="further flags of `tidemark up`")
     parser.add_argument("--workload", default="", help="further flags of the workload")
@@ -118,7 +126,8 @@ def main() -> None:
         parser.error(f"--ingest-cores={options.ingest_cores} is not between 1 and {core_count - 1}")
     os.sched_setaffinity(0, cores[options.ingest_cores :])
     # Cuts are about this far apart on separate machines.
-    cluster_flags = f"--clusters=2 --workers-per-cluster={core_count} --frontends=1 --set=coordinator.tick=25ms"
+    cluster_flags = "--set=coordinator.tick=25ms --frontends=1 --replication-factor=2"
+    cluster_flags += f" --clusters=1 --workers-per-cluster={max(2 * SPLIT_PARTITION_COUNT, core_count // 4 * 2)}"
     with (
         tempfile.TemporaryDirectory() as directory,
         LocalCluster(
@@ -135,12 +144,18 @@ def main() -> None:
         )
         workload = format_flags(merge_flags(defaults, options.workload))
         subprocess.run([options.binary, "bench", "install", *workload], check=True)
-        phases = []
+        split_sql = (
+            f"SELECT 'ALTER MATERIALIZED VIEW ' || name || ' SET (PARTITIONS = {SPLIT_PARTITION_COUNT})' "
+            f"FROM tidemark.view_statistics ORDER BY cpu_seconds DESC LIMIT {options.split_views} \\gexec"
+        )
+        phases: list[tuple[str, EventCounts]] = []
         for rate, seconds in (options.low_rate, options.low_seconds), (options.high_rate, options.high_seconds):
             record_path = f"{directory}/record-{len(phases)}"
             command = [options.binary, "bench", "run", *workload, f"--changes-per-second={rate}"]
             command += [f"--seconds={seconds}", f"--record={record_path}", f"--cluster-json={cluster.manifest_path}"]
-            phases.append((record_path, run_phase(command, address)))
+            phases.append((record_path, run_phase(command, address, split_sql if phases else "")))
+        sql = "SELECT partitions, count(*) FROM tidemark.view_statistics GROUP BY 1 ORDER BY 1"
+        print("views by their final number of partitions:", dict(run_sql(address, sql)))
         for record_path, counts in phases:
             if not os.path.exists(record_path):
                 raise SystemExit(f"the driver failed; changes of the placement by window: {dict(+counts)}")

@@ -40,6 +40,10 @@ groups:
         expr: min by (cluster) (tidemark_underreplicated_views) > 0
         for: 5m
         labels: { severity: ticket }
+      - alert: ReplicaUnplaceable
+        expr: min(tidemark_unplaceable_replicas) > 0
+        for: 1m
+        labels: { severity: page }
       - alert: ReadsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_sql_read_seconds_bucket[1m]))) > 0.05
         for: 5m

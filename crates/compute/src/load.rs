@@ -4,11 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidemark_expr::{HashTest, Mfp, RouteId};
-use tidemark_protocol::load::{PartitionLoad, ViewStatistics};
+use tidemark_protocol::load::{PartitionLoad, SAMPLE_INTERVAL, ViewStatistics};
 use tidemark_repr::{KeyPacker, PartitionId, RowBatch, SqlError, Timestamp, hash_key};
 
-/// The interval between two samples of the cost, and between two reports.
-pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The cost is the median of this many samples, which ignores a bulk load or a burst of two seconds.
 const SAMPLE_COUNT: usize = 5;
 /// A partition that has advanced by less than this fraction of an interval counts as having advanced that far. It is in

@@ -9,6 +9,7 @@ use tidemark_catalog::metadata::Metadata;
 use tidemark_client::{ControlClient, IntrospectionClient, NodeContext, StreamClient};
 use tidemark_dataplane::PartitionHost;
 use tidemark_protocol::control::Report;
+use tidemark_protocol::load::{SAMPLE_INTERVAL, collect_sizes};
 use tidemark_repr::PartitionId;
 use tidemark_runtime::pool::{self, Task};
 use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
@@ -21,7 +22,6 @@ use crate::frontiers::FrontierReporter;
 use crate::hydration::HydrationQueue;
 use crate::hydration::snapshot_budget::SnapshotBudget;
 use crate::input_sinces::InputSinces;
-use crate::load::SAMPLE_INTERVAL;
 use crate::view::View;
 use crate::view_memory::ViewMemory;
 
@@ -89,6 +89,7 @@ impl Placements {
         let loads = views.map(|(id, running)| running.view.sample_load(statuses.get(id))).collect();
         let free_bytes = self.worker.view_memory.get_free_bytes() as u64;
         self.worker.control.send_report(Report::Loads { loads, free_bytes });
+        self.worker.control.send_report(Report::Sizes(collect_sizes(statuses.values())));
     }
 
     fn start_view(&mut self, id: PartitionId, metadata: &Metadata, frontiers: &mut WorkerFrontiers) {

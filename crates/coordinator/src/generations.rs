@@ -6,14 +6,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_catalog::metadata::{Generation, Layout, LayoutChange, Metadata, MetadataChange, Role};
-use tidemark_catalog::{HotKeys, Item, MAX_PARTITION_COUNT, PhysicalPlan, count_message_bytes};
+use tidemark_catalog::metadata::{Generation, Layout, LayoutChange, Metadata, MetadataChange};
+use tidemark_catalog::{HotKeys, Item, MAX_PARTITION_COUNT, MaterializedView, PhysicalPlan, count_message_bytes};
+use tidemark_protocol::operation::Cause;
 use tidemark_repr::{CollectionId, Stage, Timestamp};
-use tidemark_timeline::{Compaction, HoldKind};
+use tidemark_timeline::{Compaction, FrontierMerger, HoldKind};
 
 use crate::loads::{Period, ViewLoads};
-use crate::partition_count::{CountPolicy, is_skewed};
+use crate::partition_count::{CountPolicy, choose_first_count, is_skewed};
 use crate::placement::{CATCH_UP_MARGIN_MS, WorkerHealth};
+use crate::reconciler::CostModel;
 use crate::stage_planning::{PlanQueue, PlanRequest};
 use crate::view_placement::ClusterWorkers;
 
@@ -22,12 +24,12 @@ const MAX_TOTAL_STAGE_BYTES: usize = 64 << 20;
 /// Each generation costs as much as the view, so a further one waits until the oldest is removed. The one that
 /// starts an archive is exempt, because the others are not removed before that archive has passed them.
 const MAX_GENERATION_COUNT: usize = 3;
-/// The policy repartitions one view at a time for this many compute workers, because each reads snapshots of its inputs.
-const WORKERS_PER_REPARTITIONING: usize = 4;
+/// A range that needs this much is at the limit of its one thread.
+const OVERLOAD_MILLICORES: u64 = 900;
 /// Every row of a route is compared with its hot keys. Few keys can each have a large share of a partition.
 const MAX_HOT_KEY_COUNT: usize = MAX_PARTITION_COUNT as usize;
-/// A replaced generation that is this far behind is overloaded, and answers no read in time.
-const MAX_RETIRING_LAG_MS: u64 = 2_000;
+/// A generation that is this far behind is overloaded, and answers no read in time.
+const OVERLOAD_LAG_MS: u64 = 2_000;
 
 /// What one review decides from.
 pub(crate) struct Review<'a, Health> {
@@ -35,6 +37,10 @@ pub(crate) struct Review<'a, Health> {
     pub health: &'a Health,
     pub loads: &'a ViewLoads,
     pub compaction: &'a Compaction,
+    pub frontiers: &'a FrontierMerger,
+    /// The number of replicas of a new log.
+    pub log_replica_count: usize,
+    pub last_cut: Timestamp,
     /// No transaction and no read of the default history has an earlier timestamp.
     pub oldest_read: Timestamp,
     pub published: Timestamp,
@@ -43,8 +49,8 @@ pub(crate) struct Review<'a, Health> {
 
 /// How a generation splits its view.
 #[derive(Clone, Debug, PartialEq)]
-struct Shape {
-    range_count: u32,
+pub(crate) struct Shape {
+    pub range_count: u32,
     hot_keys: HotKeys,
 }
 
@@ -55,6 +61,23 @@ impl Shape {
         let range_count = if generation.plan.is_some() { generation.get_range_count() } else { 1 };
         Self { range_count, hot_keys }
     }
+}
+
+/// A generation that a view should get once the reconciler admits it.
+pub(crate) struct Repartition {
+    pub item: Arc<Item>,
+    pub shape: Shape,
+    pub cause: Cause,
+}
+
+fn find_max_range_count(metadata: &Metadata, view: &MaterializedView) -> Option<u32> {
+    Some(ClusterWorkers::for_view(metadata, view)?.count_workers_per_replica().min(MAX_PARTITION_COUNT))
+}
+
+/// Returns the number of ranges with which the new `view` starts: its option, or else what its inputs suggest.
+pub(crate) fn choose_first_range_count(costs: CostModel, view: &MaterializedView) -> u32 {
+    let estimate_count = |max_count| choose_first_count(costs.estimate_view_cost(view), max_count);
+    view.partition_count.unwrap_or_else(|| find_max_range_count(costs.metadata, view).map_or(1, estimate_count))
 }
 
 pub(crate) fn get_newest(layout: &Layout) -> &Generation {
@@ -83,42 +106,52 @@ pub(crate) struct GenerationPolicy {
 }
 
 impl GenerationPolicy {
-    /// Returns the next change of each view's layout that needs one.
-    pub(crate) fn review_layouts(&mut self, review: &Review<impl WorkerHealth>) -> Vec<MetadataChange> {
+    /// Returns the next change of each view's layout that needs one now, and the generations that can wait.
+    pub(crate) fn review_layouts(
+        &mut self,
+        review: &Review<impl WorkerHealth>,
+    ) -> (Vec<MetadataChange>, Vec<Repartition>) {
         let metadata = review.metadata;
         self.plans.start_review(review.now_ms);
         self.stage_bytes = None;
         self.views.retain(|view, _| metadata.catalog.get_item(*view).is_some());
         let dropped = metadata.layouts.keys().filter(|view| metadata.catalog.get_item(**view).is_none());
         let mut changes: Vec<_> = dropped.map(|view| MetadataChange::ChangeLayout(*view, LayoutChange::Drop)).collect();
-        let max_pending_count = metadata.list_nodes(Role::Compute).count().div_ceil(WORKERS_PER_REPARTITIONING);
-        let mut pending_count = metadata.layouts.values().filter_map(Layout::get_pending).count();
-        let mut last_generation = metadata.last_generation;
+        let (mut repartitions, mut last_generation) = (Vec::new(), metadata.last_generation);
         for item in metadata.catalog.list_items() {
             let Some(view) = item.as_materialized_view() else { continue };
             let layout = metadata.layouts.get(&item.id);
-            // Retained history starts with the first generation that has one output, so that cannot wait for a later cut.
-            let is_urgent = layout.is_some_and(|layout| needs_one_output(item, get_newest(layout)));
-            let may_repartition = is_urgent || view.partition_count.is_some() || pending_count < max_pending_count;
-            let shape = match layout {
-                None => Some(Shape { range_count: view.partition_count.unwrap_or(1), hot_keys: HotKeys::new() }),
-                Some(layout) => self.find_next_shape(item, layout, review).filter(|_| may_repartition),
-            };
-            let planned = shape.map(|shape| (self.take_stages(metadata, item, &shape), shape.range_count));
-            let change = match (planned, layout) {
-                (Some((None, _)), None) => Some(LayoutChange::Add { generation: 0, range_count: 1, plan: None }),
-                (Some((plan, range_count)), _) if plan.is_some() || range_count == 1 || is_urgent => {
-                    let range_count = if plan.is_some() { range_count } else { 1 };
-                    tracing::info!(view = %item.name, range_count, "adding a generation of the view");
-                    last_generation += 1;
-                    pending_count += usize::from(layout.is_some());
-                    Some(LayoutChange::Add { generation: last_generation, range_count, plan })
+            let shape = match layout.map(|layout| (layout, self.find_next_shape(item, layout, review))) {
+                None => {
+                    Shape { range_count: choose_first_range_count(review.get_costs(), view), hot_keys: HotKeys::new() }
                 }
-                _ => layout.and_then(|layout| review.find_transition(item.id, layout)),
+                // Retained history starts with the first generation that has one output, so that cannot wait for a later cut.
+                Some((layout, Some(shape))) if needs_one_output(item, get_newest(layout)) => shape,
+                Some((layout, shape)) => {
+                    if let Some(change) = review.find_transition(item, layout) {
+                        changes.push(MetadataChange::ChangeLayout(item.id, change));
+                    } else if let Some(shape) = shape {
+                        let cause = review.find_cause(item, get_newest(layout), &shape);
+                        repartitions.push(Repartition { item: item.clone(), shape, cause });
+                    }
+                    continue;
+                }
             };
-            changes.extend(change.map(|change| MetadataChange::ChangeLayout(item.id, change)));
+            let plan = self.take_stages(metadata, item, &shape);
+            // The only partition of a view that has never been split has the identifier of the view itself.
+            let needs_id = layout.is_some() || plan.is_some();
+            last_generation += u32::from(needs_id);
+            changes.push(build_addition(item, if needs_id { last_generation } else { 0 }, &shape, plan));
         }
-        changes
+        (changes, repartitions)
+    }
+
+    /// Returns the change that adds the generation of `repartition` to `metadata`, or else requests its stages.
+    pub(crate) fn take_generation(&mut self, metadata: &Metadata, repartition: &Repartition) -> Option<MetadataChange> {
+        let Repartition { item, shape, .. } = repartition;
+        let plan = self.take_stages(metadata, item, shape);
+        (plan.is_some() || shape.range_count == 1)
+            .then(|| build_addition(item, metadata.last_generation + 1, shape, plan))
     }
 
     /// Returns the stages for `shape`, or `None` if the view is to run as one partition or they are not planned yet.
@@ -173,8 +206,7 @@ impl GenerationPolicy {
             newest.count_partitions(partition.stage) == newest.get_range_count()
         });
         if let Some(costs) = costs.filter(|_| newest.valid_from.is_some()) {
-            let workers = ClusterWorkers::new(review.metadata, review.metadata.catalog.get_cluster(view.cluster)?);
-            let max_count = workers.count_workers_per_replica().min(MAX_PARTITION_COUNT);
+            let max_count = find_max_range_count(review.metadata, view)?;
             shape.range_count = state.count_policy.choose_count(&costs, max_count, review.now_ms);
             if is_skewed(&costs) {
                 review.add_hot_keys(item.id, newest, &mut shape.hot_keys);
@@ -190,7 +222,41 @@ impl GenerationPolicy {
     }
 }
 
+fn build_addition(item: &Item, generation: u32, shape: &Shape, plan: Option<Arc<PhysicalPlan>>) -> MetadataChange {
+    let range_count = if plan.is_some() { shape.range_count } else { 1 };
+    if generation > 0 {
+        tracing::info!(view = %item.name, range_count, "adding a generation of the view");
+    }
+    MetadataChange::ChangeLayout(item.id, LayoutChange::Add { generation, range_count, plan })
+}
+
 impl<Health: WorkerHealth> Review<'_, Health> {
+    pub(crate) fn get_costs(&self) -> CostModel<'_> {
+        CostModel { metadata: self.metadata, loads: &self.loads.nodes }
+    }
+
+    /// Returns why the view `item` should have `shape` in place of its `newest` generation.
+    fn find_cause(&self, item: &Item, newest: &Generation, shape: &Shape) -> Cause {
+        let is_fixed = item.as_materialized_view().is_some_and(|view| view.partition_count.is_some());
+        let range_count = Shape::from_generation(newest).range_count;
+        let costs = self.loads.find_range_costs(item.id, newest, Period::Recent, |_| true).unwrap_or_default();
+        let is_overloaded = costs.iter().any(|cost| cost.millicores >= OVERLOAD_MILLICORES)
+            || !costs.is_empty() && self.is_behind(item.id, newest);
+        if is_overloaded && shape.range_count >= range_count {
+            Cause::Overload
+        } else if is_fixed && shape.range_count != range_count {
+            Cause::PartitionsOption
+        } else if shape.range_count < range_count {
+            Cause::LowCost
+        } else {
+            Cause::HighCost
+        }
+    }
+
+    fn is_behind(&self, view: CollectionId, generation: &Generation) -> bool {
+        self.find_upper(view, generation) + OVERLOAD_LAG_MS < self.published
+    }
+
     fn add_hot_keys(&self, view: CollectionId, generation: &Generation, hot_keys: &mut HotKeys) {
         for (route, hash) in self.loads.list_hot_keys(view, generation) {
             let hashes = hot_keys.entry(*route).or_default();
@@ -201,14 +267,15 @@ impl<Health: WorkerHealth> Review<'_, Health> {
     }
 
     /// Returns the switch to the pending generation or the removal of the oldest one, if either is due.
-    fn find_transition(&self, view: CollectionId, layout: &Layout) -> Option<LayoutChange> {
-        if layout.get_pending().is_some_and(|pending| self.has_caught_up(view, pending, layout.get_current())) {
+    fn find_transition(&self, item: &Item, layout: &Layout) -> Option<LayoutChange> {
+        let view = item.id;
+        if layout.get_pending().is_some_and(|pending| self.has_caught_up(item, pending, layout.get_current())) {
             metrics::counter!("tidemark_view_repartitionings_total").increment(1);
             return Some(LayoutChange::Switch);
         }
         let [oldest, successor, ..] = layout.list_generations() else { return None };
         let is_unread = self.oldest_read >= successor.created_at;
-        let is_overloaded = self.find_upper(view, oldest) + MAX_RETIRING_LAG_MS < self.published;
+        let is_overloaded = self.is_behind(view, oldest);
         let has_ended = successor
             .valid_from
             .is_some_and(|switch_time| switch_time < self.published && self.is_archived(view, switch_time));
@@ -221,11 +288,14 @@ impl<Health: WorkerHealth> Review<'_, Health> {
         are_holds_known && self.compaction.find_hold(HoldKind::Archive, view).is_none_or(|hold| hold >= timestamp)
     }
 
-    /// Returns whether every replica of `pending` is about as far as `current`, so that the switch loses no redundancy.
-    fn has_caught_up(&self, view: CollectionId, pending: &Generation, current: &Generation) -> bool {
+    /// Returns whether `pending` has all its replicas and each is about as far as `current`, so that the switch loses no redundancy.
+    fn has_caught_up(&self, item: &Item, pending: &Generation, current: &Generation) -> bool {
+        let workers = item.as_materialized_view().and_then(|view| ClusterWorkers::for_view(self.metadata, view));
+        let view = item.id;
         let required_upper = self.find_upper(view, current).saturating_sub(CATCH_UP_MARGIN_MS);
         pending.list_partitions(view).all(|(partition, nodes)| {
             !nodes.is_empty()
+                && workers.as_ref().is_none_or(|workers| nodes.len() >= workers.replica_count)
                 && nodes.iter().all(|node| self.health.find_upper(partition, *node) >= Some(required_upper))
         })
     }

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_catalog::CatalogDependencies;
 use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, Role};
+use tidemark_catalog::{CatalogDependencies, ItemKind};
 use tidemark_protocol::control::{
     ClusterDescription, CommitDecision, FeedEvent, NodeDescription, NodeReport, Report, RequestId,
 };
@@ -21,7 +21,7 @@ use crate::config::{Config, to_millis};
 use crate::copies::{CopyPolicy, list_paced_copies};
 use crate::ddl_admission::DdlAdmission;
 use crate::exclusions::exclude_awaited_member;
-use crate::generations::{GenerationPolicy, Review};
+use crate::generations::{Review, choose_first_range_count};
 use crate::history::HistoryPolicy;
 use crate::lanes::assign_lanes;
 use crate::loads::ViewLoads;
@@ -29,10 +29,10 @@ use crate::log_leaders::{LogLeaders, Observations};
 use crate::metadata_draft::{ChangeRequest, MetadataDraft};
 use crate::node_monitor::NodeMonitor;
 use crate::placement::{self, CATCH_UP_MARGIN_MS, WorkerHealth};
+use crate::reconciler::{CostModel, Reconciler};
 use crate::stage_planning::{PlanRequest, PlanResult};
 use crate::state::{Command, RequestStatus, State};
 use crate::timeline_estimate::find_clock_lead_change;
-use crate::view_placement::place_views;
 
 /// The interval of compaction commands and of failure detection.
 const MAINTENANCE_INTERVAL_MS: u64 = 100;
@@ -55,7 +55,7 @@ pub(crate) struct Leader {
     log_leaders: LogLeaders,
     history: HistoryPolicy,
     copies: CopyPolicy,
-    generations: GenerationPolicy,
+    reconciler: Reconciler,
     admission: DdlAdmission,
     loads: ViewLoads,
     /// The last compaction command.
@@ -95,7 +95,7 @@ impl Leader {
             log_leaders: LogLeaders::default(),
             history: HistoryPolicy::new(config, state, 0),
             copies: CopyPolicy::new(&state.metadata),
-            generations: GenerationPolicy::default(),
+            reconciler: Reconciler::default(),
             admission: DdlAdmission::default(),
             loads: ViewLoads::default(),
             compaction: Arc::default(),
@@ -164,6 +164,8 @@ impl Leader {
             (Report::Loads { loads, free_bytes }, Some(_)) => {
                 self.loads.record_loads(node, loads, free_bytes, self.active_ms)
             }
+            (Report::Capacity(capacity), Some(_)) => self.loads.nodes.record_capacity(node, capacity, self.active_ms),
+            (Report::Sizes(sizes), Some(_)) => self.loads.nodes.record_sizes(node, sizes, self.active_ms),
             (Report::Upper(upper), Some(_)) => self.frontiers.record_upper(node, upper),
             (Report::Holds(summary), Some(_)) => {
                 self.history.record_holds(node, summary, self.last_cut, self.active_ms)
@@ -196,18 +198,24 @@ impl Leader {
         self.schedule.record_work(now_ms);
     }
 
+    /// Returns whether a new item of `kind` is a view that starts with several ranges.
+    pub(crate) fn is_partitioned_view(&self, metadata: &Metadata, kind: &ItemKind) -> bool {
+        let costs = CostModel { metadata, loads: &self.loads.nodes };
+        matches!(kind, ItemKind::MaterializedView(view) if choose_first_range_count(costs, view) > 1)
+    }
+
     pub(crate) fn has_plan_requests(&self) -> bool {
-        self.generations.plans.has_requests()
+        self.reconciler.generations.plans.has_requests()
     }
 
     /// Returns the next view whose stages are to be planned.
     pub(crate) fn take_plan_request(&mut self) -> Option<PlanRequest> {
-        self.generations.plans.take_request()
+        self.reconciler.generations.plans.take_request()
     }
 
     /// Makes the next cut review the placement with `result`.
     pub(crate) fn record_plan(&mut self, result: PlanResult, now_ms: u64) {
-        self.generations.plans.record_result(result, self.active_ms);
+        self.reconciler.generations.plans.record_result(result, self.active_ms);
         self.next_placement_ms = now_ms;
     }
 
@@ -315,27 +323,25 @@ impl Leader {
             placement_version: self.placement_version,
             active_ms: self.active_ms,
         };
-        draft.push_changes(
-            self.generations.review_layouts(&Review {
-                metadata,
-                health: &health,
-                loads: &self.loads,
-                compaction: &self.compaction,
-                // An idle transaction must not keep two generations running for good.
-                oldest_read: self
-                    .compaction
-                    .find_oldest_global_hold()
-                    .max(published.saturating_sub(to_millis(self.config.resume_history))),
-                published,
-                now_ms: self.active_ms,
-            }),
-        );
-        let views = place_views(draft.get_metadata(), &self.loads, &health);
-        let logs = placement::place_logs(draft.get_metadata(), self.config.log_replicas.into(), &health);
-        if !views.is_empty() {
+        let review = Review {
+            metadata,
+            health: &health,
+            loads: &self.loads,
+            compaction: &self.compaction,
+            frontiers: &self.frontiers,
+            log_replica_count: self.config.log_replicas.into(),
+            last_cut: state.last_cut,
+            // An idle transaction must not keep two generations running for good.
+            oldest_read: self
+                .compaction
+                .find_oldest_global_hold()
+                .max(published.saturating_sub(to_millis(self.config.resume_history))),
+            published,
+            now_ms: self.active_ms,
+        };
+        if self.reconciler.review_placement(&review, draft) {
             self.placement_version = draft.get_metadata().version;
         }
-        draft.push_changes(views.into_iter().chain(logs));
         draft.push_changes(placement::remove_drained_nodes(draft.get_metadata(), &health));
     }
 
@@ -426,7 +432,9 @@ impl Leader {
             }
         });
         let holds = self.history.describe_holds(state, self.published, &self.summary, &self.monitor);
-        ClusterDescription { leader, term, published: self.published.get_timestamp(), nodes: nodes.collect(), holds }
+        let (published, operations) =
+            (self.published.get_timestamp(), self.reconciler.describe_operations(self.active_ms));
+        ClusterDescription { leader, term, published, nodes: nodes.collect(), holds, operations }
     }
 }
 

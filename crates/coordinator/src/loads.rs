@@ -7,6 +7,7 @@ use tidemark_expr::RouteId;
 use tidemark_protocol::load::{PartitionLoad, ViewStatistics};
 use tidemark_repr::{CollectionId, NodeId, PartitionId};
 
+use crate::node_loads::NodeLoads;
 use crate::worker_memory::WorkerMemory;
 
 /// The weight of each report in the sustained load. Workers report the start of a burst up to a second apart, which
@@ -65,6 +66,7 @@ impl ReplicaLoad {
 pub(crate) struct ViewLoads {
     replicas: BTreeMap<NodeId, BTreeMap<PartitionId, ReplicaLoad>>,
     pub memory: WorkerMemory,
+    pub nodes: NodeLoads,
 }
 
 impl ViewLoads {
@@ -85,6 +87,7 @@ impl ViewLoads {
     pub(crate) fn remove_node(&mut self, node: NodeId) {
         self.replicas.remove(&node);
         self.memory.remove_node(node);
+        self.nodes.remove_node(node);
     }
 
     fn list_replicas(&self, partition: PartitionId, nodes: &[NodeId]) -> impl Iterator<Item = &ReplicaLoad> {

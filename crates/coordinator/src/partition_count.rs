@@ -42,6 +42,11 @@ impl CountPolicy {
     }
 }
 
+/// Returns the number of ranges for a new view with the estimated `cost`, which is at most `max_count`.
+pub(crate) fn choose_first_count(cost: Cost, max_count: u32) -> u32 {
+    CountPolicy::default().choose_count(&[cost], max_count, 0)
+}
+
 /// Returns whether one of the ranges with `costs` is so busy and so much busier than the others that it is worth a new
 /// generation to spread its hot keys.
 pub(crate) fn is_skewed(costs: &[Cost]) -> bool {

@@ -3,12 +3,16 @@
 //! A replica on a live worker is removed only after its replacement has caught up, so draining and
 //! rebalancing interrupt no read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_catalog::metadata::{
     LogDescriptor, Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role, has_majority,
 };
+use tidemark_protocol::operation::{Cause, Subject, WaitReason};
 use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
+
+use crate::generations::Review;
+use crate::reconciler::{Action, Operation, Proposals, Replica};
 
 /// A replica that is at most this far behind another one has caught up. Their reports arrive at different times.
 pub(crate) const CATCH_UP_MARGIN_MS: u64 = 100;
@@ -103,12 +107,19 @@ pub(crate) fn choose_worker<Rank: Ord>(
     })
 }
 
-/// Returns the changes that create the logs of all tables and replace their lost replicas.
-pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &impl WorkerHealth) -> Vec<MetadataChange> {
+/// Proposes to create the logs of all tables and to replace their lost replicas, given the replicas that are `building`
+/// and the `free_bytes` of each worker.
+pub(crate) fn place_logs(
+    review: &Review<impl WorkerHealth>,
+    building: &BTreeSet<(Subject, Replica)>,
+    mut free_bytes: BTreeMap<NodeId, u64>,
+    proposals: &mut Proposals,
+) {
+    let Review { metadata, health, log_replica_count: replica_count, .. } = *review;
     let workers: Vec<NodeId> = metadata.list_nodes(Role::Ingest).filter(is_eligible).map(|node| node.id).collect();
     let mut loads = Loads::new(metadata, metadata.logs.values().flat_map(|log| &log.replicas));
     let mut leaders = Loads::new(metadata, metadata.logs.values().filter_map(|log| log.replicas.first()));
-    let mut changes = Vec::new();
+    let (mut changes, mut replaced_logs) = (Vec::new(), Vec::new());
     for id in (0..=metadata.catalog.get_max_partition_count()).map(LogId) {
         if metadata.logs.contains_key(&id) {
             continue;
@@ -128,14 +139,46 @@ pub(crate) fn place_logs(metadata: &Metadata, replica_count: usize, health: &imp
             && health.are_archives_complete(id)
         {
             changes.push(MetadataChange::SetLog(id, LogDescriptor { retiring: Vec::new(), ..log.clone() }));
-        } else if let Some(log) = replace_log_replica(id, log, is_committed, &workers, &mut loads, health) {
-            changes.push(MetadataChange::SetLog(id, log));
+        } else if let Some(leaving) = find_leaving_member(metadata, id, log, is_committed, health) {
+            let cause = if health.is_lost(leaving, id) { Cause::LostRedundancy } else { Cause::Drain };
+            let estimate = build_log_operation(review, id, cause, &[], leaving).demands[&leaving];
+            let lacks_memory =
+                |node| free_bytes.get(&node).is_some_and(|free_bytes| *free_bytes < estimate.memory_bytes);
+            let Some(joining) = choose_joining_member(id, leaving, &workers, &loads, lacks_memory, health) else {
+                continue;
+            };
+            if !lacks_memory(joining) {
+                loads.count_replica(joining);
+                free_bytes.entry(joining).and_modify(|free_bytes| *free_bytes -= estimate.memory_bytes);
+            }
+            // A member that still loads the log reports only a part of its size.
+            let has_size =
+                |node| review.loads.nodes.has_sizes(node) && !building.contains(&(Subject::Log(id), (0, node)));
+            let change = MetadataChange::SetLog(id, replace_member(log, is_committed, leaving, joining));
+            let action = match log.list_members().any(has_size) {
+                true => Action::Change(change.into()),
+                false => Action::Wait((WaitReason::Measurement, None)),
+            };
+            proposals.operations.push((build_log_operation(review, id, cause, &log.replicas, joining), action));
+            replaced_logs.push(id);
         }
     }
     if changes.is_empty() {
-        changes.extend(rebalance_log_leaders(&workers, &leaders));
+        changes.extend(rebalance_log_leaders(&workers, &leaders, &replaced_logs));
     }
-    changes
+    proposals.changes.extend(changes);
+}
+
+/// Returns the operation that builds a replica of `log` on `target` from one of `sources`.
+pub(crate) fn build_log_operation(
+    review: &Review<impl WorkerHealth>,
+    log: LogId,
+    cause: Cause,
+    sources: &[NodeId],
+    target: NodeId,
+) -> Operation {
+    let (subject, demands) = (Subject::Log(log), review.get_costs().estimate_log_replica(log, sources, target));
+    Operation { subject, cause, targets: vec![(0, target)], replaced: None, lanes: BTreeSet::new(), demands }
 }
 
 fn list_healthy_workers(workers: &[NodeId], health: &impl WorkerHealth) -> Vec<NodeId> {
@@ -170,8 +213,12 @@ fn choose_first_members(
 
 /// Makes another member the preferred leader of one log, if its host leads at least two logs fewer, or it does so
 /// itself on the same host. A leader sends each change twice, so the leaders of one host share its network.
-fn rebalance_log_leaders(workers: &[NodeId], leaders: &Loads) -> Option<MetadataChange> {
-    let mut settled = leaders.metadata.logs.iter().filter(|(_, log)| log.is_initialized && log.retiring.is_empty());
+fn rebalance_log_leaders(workers: &[NodeId], leaders: &Loads, replaced_logs: &[LogId]) -> Option<MetadataChange> {
+    let mut settled = leaders
+        .metadata
+        .logs
+        .iter()
+        .filter(|(id, log)| log.is_initialized && log.retiring.is_empty() && !replaced_logs.contains(id));
     settled.find_map(|(&id, log)| {
         let members = log.replicas.iter().copied().filter(|node| workers.contains(node));
         let (current, leader) = (
@@ -189,17 +236,15 @@ fn rebalance_log_leaders(workers: &[NodeId], leaders: &Loads) -> Option<Metadata
     })
 }
 
-/// Replaces one lost or draining member. Until `log.replicas` are the committed voters (`is_committed`), the data and the
-/// quorum are with the previous voters, and only the joining member can be replaced.
-fn replace_log_replica(
+/// Returns a lost or draining member to replace. Until `log.replicas` are the committed voters (`is_committed`), the data
+/// and the quorum are with the previous voters, and only the joining member can be replaced.
+fn find_leaving_member(
+    metadata: &Metadata,
     id: LogId,
     log: &LogDescriptor,
     is_committed: bool,
-    workers: &[NodeId],
-    loads: &mut Loads,
     health: &impl WorkerHealth,
-) -> Option<LogDescriptor> {
-    let metadata = loads.metadata;
+) -> Option<NodeId> {
     let voters = if is_committed { log.replicas.clone() } else { log.list_previous_voters() };
     // The first members may have formed the group before a cut shows it, and other members could form a second one.
     // Without a majority the group cannot change its membership.
@@ -214,18 +259,36 @@ fn replace_log_replica(
     };
     let is_draining = |node: &NodeId| metadata.get_node(*node).is_some_and(|node| node.is_draining) && may_drain(*node);
     let replaceable = log.replicas.iter().copied().skip(if is_committed { 0 } else { log.replicas.len() - 1 });
-    let leaving =
-        replaceable.clone().find(|node| health.is_lost(*node, id)).or(replaceable.clone().find(is_draining))?;
-    let staying: Vec<NodeId> = log.replicas.iter().copied().filter(|node| *node != leaving).collect();
+    replaceable.clone().find(|node| health.is_lost(*node, id)).or(replaceable.clone().find(is_draining))
+}
+
+/// Chooses the one of `workers` that replaces `leaving` in the log `id`. It `lacks_memory` only if all do.
+fn choose_joining_member(
+    id: LogId,
+    leaving: NodeId,
+    workers: &[NodeId],
+    loads: &Loads,
+    lacks_memory: impl Fn(NodeId) -> bool,
+    health: &impl WorkerHealth,
+) -> Option<NodeId> {
+    let staying = list_staying_members(&loads.metadata.logs[&id], leaving);
     let candidates: Vec<NodeId> =
         workers.iter().copied().filter(|node| *node != leaving && !health.has_failed(*node, id)).collect();
-    let joining = loads
-        .add_replica(&list_healthy_workers(&candidates, health), &staying)
-        .or_else(|| loads.add_replica(&candidates, &staying))?;
+    let fitting: Vec<NodeId> = candidates.iter().copied().filter(|node| !lacks_memory(*node)).collect();
+    let choose_from = |nodes: &Vec<NodeId>| choose_worker(loads.metadata, nodes, &staying, |node| loads.get_load(node));
+    [list_healthy_workers(&fitting, health), fitting, candidates].iter().find_map(choose_from)
+}
+
+fn list_staying_members(log: &LogDescriptor, leaving: NodeId) -> Vec<NodeId> {
+    log.replicas.iter().copied().filter(|node| *node != leaving).collect()
+}
+
+fn replace_member(log: &LogDescriptor, is_committed: bool, leaving: NodeId, joining: NodeId) -> LogDescriptor {
+    let staying = list_staying_members(log, leaving);
     let mut retiring: Vec<NodeId> = log.retiring.iter().copied().filter(|node| *node != joining).collect();
     retiring.insert(if is_committed { 0 } else { retiring.len() }, leaving);
     let (replicas, membership_version) = ([staying, vec![joining]].concat(), log.membership_version + 1);
-    Some(LogDescriptor { replicas, retiring, membership_version, ..log.clone() })
+    LogDescriptor { replicas, retiring, membership_version, ..log.clone() }
 }
 
 /// Returns the removal of each drained node that holds nothing and has stopped.

@@ -100,8 +100,13 @@ impl PlanQueue {
 }
 
 /// Returns a request for each view that needs stages in the cut that applies `operations` to `metadata`.
-pub(crate) fn list_ddl_requests(metadata: &Metadata, operations: &[CatalogOp]) -> Vec<PlanRequest> {
-    if !operations.iter().any(may_need_stages) {
+/// `is_partitioned_view` tells whether a new view starts with several ranges.
+pub(crate) fn list_ddl_requests(
+    metadata: &Metadata,
+    operations: &[CatalogOp],
+    is_partitioned_view: &impl Fn(&ItemKind) -> bool,
+) -> Vec<PlanRequest> {
+    if !operations.iter().any(|operation| may_need_stages(operation, is_partitioned_view)) {
         return Vec::new();
     }
     let mut next = Catalog::clone(&metadata.catalog);
@@ -119,18 +124,14 @@ pub(crate) fn list_ddl_requests(metadata: &Metadata, operations: &[CatalogOp]) -
     next.list_items().filter_map(build_request).collect()
 }
 
-fn may_need_stages(operation: &CatalogOp) -> bool {
+fn may_need_stages(operation: &CatalogOp, is_partitioned_view: &impl Fn(&ItemKind) -> bool) -> bool {
     match operation {
         CatalogOp::CreateItem { kind, .. } => is_partitioned_view(kind),
         CatalogOp::Restore { step: RestoreStep::AddItem(item), .. } => is_partitioned_view(&item.kind),
-        CatalogOp::CreateWithId { operation, .. } => may_need_stages(operation),
+        CatalogOp::CreateWithId { operation, .. } => may_need_stages(operation, is_partitioned_view),
         CatalogOp::SetRetainHistory { .. } => true,
         _ => false,
     }
-}
-
-fn is_partitioned_view(kind: &ItemKind) -> bool {
-    matches!(kind, ItemKind::MaterializedView(view) if view.partition_count > Some(1))
 }
 
 /// Plans one view at a time, also across terms and after a caller has gone.

@@ -242,7 +242,8 @@ impl LeaderTerm {
             (state.metadata.clone(), state.last_cut)
         };
         let planning = async {
-            for request in list_ddl_requests(&metadata, operations) {
+            let is_partitioned_view = |kind: &_| self.leader.lock().is_partitioned_view(&metadata, kind);
+            for request in list_ddl_requests(&metadata, operations, &is_partitioned_view) {
                 self.plan_view(request).await;
             }
         };

@@ -1,4 +1,4 @@
-//! The memory that compute workers have left for views, and what the ranges of views are known to require.
+//! The memory that workers have left for replicas, and what the ranges of views are known to require.
 
 use std::collections::BTreeMap;
 
@@ -61,9 +61,16 @@ impl WorkerMemory {
         self.reports.remove(&node);
     }
 
-    /// Returns the free bytes of each worker that has reported them.
-    pub(crate) fn list_free_bytes(&self) -> BTreeMap<NodeId, u64> {
-        self.reports.iter().map(|(node, report)| (*node, report.free_bytes)).collect()
+    /// Returns what `node` has left of its own limit, if it has reported that.
+    pub(crate) fn find_free_bytes(&self, node: NodeId) -> Option<u64> {
+        Some(self.reports.get(&node)?.free_bytes)
+    }
+
+    /// Returns the share of its limit that the views of `node` use, if it has reported that.
+    pub(crate) fn find_used_percent(&self, node: NodeId) -> Option<u64> {
+        let report = self.reports.get(&node)?;
+        let used_bytes: u64 = report.range_bytes.values().sum();
+        (100 * used_bytes).checked_div(used_bytes.saturating_add(report.free_bytes))
     }
 
     /// Returns whether `range` has recently exceeded the total limit of any worker.

@@ -13,6 +13,7 @@ use tidemark_catalog::{Catalog, DATABASE_NAME, DEFAULT_SCHEMA, Item, RoleIdentit
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::history::ArchiveStatus;
+use tidemark_protocol::operation::Subject;
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_protocol::sessions::{SessionDescription, SessionState};
 use tidemark_repr::{CollectionId, Column, Datum, NodeId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp};
@@ -70,6 +71,7 @@ pub async fn build_runtime_rows(
         "tidemark.frontiers" => builder.push_frontiers().await,
         "tidemark.placements" => builder.push_placements().await,
         "tidemark.view_statistics" => builder.push_view_statistics().await?,
+        "tidemark.operations" => builder.push_operations().await?,
         "tidemark.archives" => builder.push_archives().await?,
         "tidemark.holds" => builder.push_holds().await?,
         "tidemark.memory" => builder.push_memory_usage().await,
@@ -303,6 +305,38 @@ impl RelationBuilder<'_> {
                 ("input_changes", convert_statistic(statistics.input_change_count)),
                 ("paced_ms", convert_statistic(statistics.paced_us / 1000)),
                 ("error", convert_text(error)),
+            ]);
+        }
+        Ok(())
+    }
+
+    /// Even the existence of an operation depends on the sizes of other collections, so only some roles see any.
+    async fn push_operations(&mut self) -> SqlResult<()> {
+        if !self.may_read_all_data() {
+            return Ok(());
+        }
+        let metadata = self.metadata;
+        let find_name = |node: &NodeId| Some(metadata.get_node(*node)?.name.as_str());
+        for operation in self.describe_cluster().await?.operations {
+            let (name, log) = match operation.subject {
+                Subject::Log(log) => (None, Some(log.0.into())),
+                Subject::View(view, _) => (metadata.catalog.get_item(view).map(|item| &item.name), None),
+            };
+            let ((kind, reason), wait) = (operation.cause.get_labels(), operation.wait);
+            self.push_row(&[
+                ("kind", Datum::Text(kind)),
+                ("reason", Datum::Text(reason)),
+                ("name", convert_text(name.map(|name| name.item.as_str()))),
+                ("schema", convert_text(name.map(|name| name.schema.as_str()))),
+                ("log", convert_integer(log)),
+                ("targets", Datum::Text(&Vec::from_iter(operation.targets.iter().filter_map(find_name)).join(" "))),
+                ("lane", convert_integer(operation.lane.map(|lane| lane as u64))),
+                ("state", Datum::Text(if wait.is_some() { "waiting" } else { "running" })),
+                ("waits_for", convert_text(wait.map(|(reason, _)| reason.get_label()))),
+                ("waits_on", convert_text(wait.and_then(|(_, node)| find_name(&node?)))),
+                ("cpu_seconds", Datum::Float(operation.cpu_us as f64 / 1e6)),
+                ("transfer_bytes", convert_integer(Some(operation.transfer_bytes))),
+                ("memory_bytes", convert_integer(Some(operation.memory_bytes))),
             ]);
         }
         Ok(())

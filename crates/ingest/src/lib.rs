@@ -15,6 +15,7 @@
 mod checkpoint;
 mod closed_replicas;
 mod frontiers;
+mod load;
 mod protocol;
 mod replica;
 mod tables;

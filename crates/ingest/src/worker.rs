@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 use crate::Config;
 use crate::closed_replicas::follow_closed_replicas;
 use crate::frontiers::FrontierReporter;
+use crate::load::report_loads;
 use crate::replica::ReplicaHandle;
 
 /// The pause before a log is opened again after an error of its disk. Each attempt logs an error.
@@ -95,6 +96,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         () = serve_requests(&node.network, Service::Write, move |request| router.route_request(request)) => Ok(()),
         () = serve_requests(&node.network, Service::Admin, handle_admin_request) => Ok(()),
         () = context.frontiers.follow_publications() => Ok(()),
+        () = report_loads(&context) => Ok(()),
         () = follow_closed_replicas(context.host.get_history_client()) => Ok(()),
         result = worker.follow_metadata(storage_failure_receiver) => result,
         superseded = worker.raft.wait_until_superseded() => Err(superseded.into()),

@@ -14,7 +14,8 @@ use tidemark_timeline::{
 };
 
 use crate::history::ArchiveStatus;
-use crate::load::{PartitionLoad, ViewStatistics};
+use crate::load::{NodeCapacity, PartitionLoad, PartitionSize, ViewStatistics};
+use crate::operation::OperationDescription;
 
 /// One item of the leader's broadcast.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,17 +138,21 @@ pub enum Report {
     Lookups(CopyDemands),
     /// The bytes of rows that a serving worker has memory for.
     CopyCapacity(usize),
-    /// A compute worker's measurements of its partitions.
+    /// A worker's measurements of its views and of its memory.
     Loads {
-        /// One for each partition.
+        /// One for each partition of a view.
         loads: Vec<PartitionLoad>,
-        /// What the running partitions leave of the worker's total memory limit for views.
+        /// What is left of the worker's total memory limit for views, or of an ingest worker's limit for writes.
         free_bytes: u64,
     },
     /// The logs whose archives and held changes an ingest worker has, as far as their other members have them.
     CompleteHistories(Vec<LogId>),
     /// Whether an ingest worker fails to delete the directory of a log that it is no member of.
     RemovalFailure(bool),
+    /// What the node can use of its host, and what it uses.
+    Capacity(NodeCapacity),
+    /// The sizes of a worker's partitions.
+    Sizes(BTreeMap<PartitionId, PartitionSize>),
 }
 
 /// A starting node's description of itself.
@@ -286,6 +291,8 @@ pub struct ClusterDescription {
     pub nodes: Vec<NodeDescription>,
     /// The holds that the leader knows, before they are propagated to inputs.
     pub holds: Vec<HoldDescription>,
+    /// The running operations, and then the waiting ones.
+    pub operations: Vec<OperationDescription>,
 }
 
 /// The last reports of one node.

@@ -10,6 +10,7 @@ pub mod control;
 pub mod history;
 pub mod load;
 pub mod node;
+pub mod operation;
 pub mod oracle;
 pub mod peek;
 pub mod replica;

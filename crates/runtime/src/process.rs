@@ -19,6 +19,27 @@ pub fn read_resident_bytes() -> Option<u64> {
     memory_stats::memory_stats().map(|statistics| statistics.physical_mem as u64)
 }
 
+/// Returns the CPU time that all threads of this process have used. A simulated one uses its cores while it is slowed.
+pub fn read_cpu_time() -> Duration {
+    return_if_simulated!(Process::get_current().get_slowed_duration() * simulation::CORE_COUNT as u32);
+    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+/// Returns one bit for each core on which this process may run. Only Linux reports them.
+pub fn read_core_mask() -> Vec<u64> {
+    return_if_simulated!(Vec::new());
+    #[cfg(target_os = "linux")]
+    if let Ok(cores) = rustix::thread::sched_getaffinity(None) {
+        let mut mask = Vec::new();
+        for core in (0..rustix::thread::CpuSet::MAX_CPU).filter(|core| cores.is_set(*core)) {
+            mask.resize(core / 64 + 1, 0);
+            mask[core / 64] |= 1 << (core % 64);
+        }
+        return mask;
+    }
+    Vec::new()
+}
+
 /// Ends the process with the status `code`.
 pub fn exit(code: i32) -> ! {
     #[cfg(feature = "simulation")]

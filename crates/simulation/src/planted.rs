@@ -10,11 +10,12 @@ use crate::suite::run_child;
 const MAX_SEED: u64 = 8;
 /// The longer schedules repeat one step for the sake of real processes. Here a further seed is cheaper.
 const MAX_STEP_COUNT: usize = 3;
-/// The bugs that cause a lasting outage. For all others, only a wrong answer counts as a detection.
-const OUTAGE_BUGS: [&str; 1] = ["unreachable-leader-stays"];
+/// The bugs that cost only availability. For all others, only a wrong answer counts as a detection.
+const OUTAGE_BUGS: [&str; 2] = ["unreachable-leader-stays", "both-lanes-disturbed"];
 
 /// Each of these disables the fix of a fault that a release had.
-const DISABLED_FIXES: [PlantedBug; 4] = [
+const DISABLED_FIXES: [PlantedBug; 5] = [
+    PlantedBug { name: "both-lanes-disturbed", faults: &[(Repartition, Frontend); 2] },
     PlantedBug { name: "unchecked-incarnation", faults: &[(DuplicateOfPausedProcess, Ingest)] },
     PlantedBug { name: "missed-existing-error", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "outage-as-running-time", faults: &[(QuorumLoss, CoordinatorLeader)] },

@@ -3,14 +3,15 @@
 use comfy_table::{Table, presets};
 use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::control::ClusterDescription;
+use tidemark_protocol::operation::{OperationDescription, Subject};
 
 use crate::deployment::TargetOptions;
 use crate::lag;
 
-/// The number of lagging views and of holds that are listed.
+/// The number of lagging views, of operations and of holds that are listed.
 const MAX_LISTED_ROWS: usize = 10;
 
-/// Prints the nodes, the lagging views and the oldest holds.
+/// Prints the nodes, the lagging views, the operations and the oldest holds.
 pub async fn print_status(target: TargetOptions) -> anyhow::Result<()> {
     let (_, control) = target.connect().await?;
     let description = control.describe_cluster().await?;
@@ -29,6 +30,13 @@ pub async fn print_status(target: TargetOptions) -> anyhow::Result<()> {
         Some(vec![metadata.catalog.get_item(id)?.name.to_string(), metadata.get_node(node)?.name.clone()])
     });
     print_table("Stopped replicas of running views", &["name", "worker"], stopped.collect());
+
+    let (unplaceable, others): (Vec<_>, Vec<_>) =
+        description.operations.iter().partition(|operation| operation.is_unplaceable());
+    for (title, operations) in [("Replicas that fit on no worker", unplaceable), ("Operations", others)] {
+        let rows = operations.into_iter().filter_map(|operation| format_operation(&metadata, operation));
+        print_first_rows(title, &["name", "kind", "reason", "memory", "state"], rows.collect());
+    }
 
     // Range holds are routinely older than any transaction, and would push those off one common list.
     for (title, is_range) in [("Oldest holds of frontends", false), ("Oldest holds of collections", true)] {
@@ -63,19 +71,33 @@ fn list_nodes(metadata: &Metadata, description: &ClusterDescription) -> Vec<Vec<
     rows
 }
 
+fn format_operation(metadata: &Metadata, operation: &OperationDescription) -> Option<Vec<String>> {
+    let name = match operation.subject {
+        Subject::Log(log) => format!("log-{log}"),
+        Subject::View(view, _) => metadata.catalog.get_item(view)?.name.to_string(),
+    };
+    let state = operation.wait.map_or("running".into(), |(reason, node)| {
+        let location = node.and_then(|node| metadata.get_node(node)).map(|node| format!(" on {}", node.name));
+        format!("waits for {}{}", reason.get_label(), location.unwrap_or_default())
+    });
+    let (kind, reason) = operation.cause.get_labels();
+    Some(vec![name, kind.into(), reason.into(), format!("{} MiB", operation.memory_bytes.div_ceil(1 << 20)), state])
+}
+
 /// Prints the rows with the greatest durations, each with its duration as the last column.
 fn print_oldest(title: &str, header: &[&str], mut rows: Vec<(u64, Vec<String>)>) {
     rows.sort_by_key(|(duration_ms, _)| std::cmp::Reverse(*duration_ms));
+    let rows = rows.into_iter().map(|(duration_ms, row)| [row, vec![format!("{duration_ms} ms")]].concat());
+    print_first_rows(title, header, rows.collect());
+}
+
+fn print_first_rows(title: &str, header: &[&str], mut rows: Vec<Vec<String>>) {
     let title = match rows.len() {
         row_count if row_count > MAX_LISTED_ROWS => format!("{title} ({MAX_LISTED_ROWS} of {row_count})"),
         _ => title.into(),
     };
-    let oldest = rows.into_iter().take(MAX_LISTED_ROWS);
-    print_table(
-        &title,
-        header,
-        oldest.map(|(duration_ms, row)| [row, vec![format!("{duration_ms} ms")]].concat()).collect(),
-    );
+    rows.truncate(MAX_LISTED_ROWS);
+    print_table(&title, header, rows);
 }
 
 /// Prints `rows` under `title`.

@@ -9,6 +9,7 @@ mod http;
 mod injector;
 pub mod local;
 pub mod network;
+mod operations;
 pub mod planted;
 pub mod platform;
 pub mod saturation;
@@ -33,6 +34,7 @@ use cluster::Cluster;
 use coverage::Coverage;
 use injector::{Injector, choose_node};
 use local::LocalPlatform;
+use operations::{wait_until_reconciled, watch_operations};
 use platform::Platform;
 use schedule::{FaultKind, Step, Target};
 use topology::Topology;
@@ -163,10 +165,16 @@ impl Run {
             injections.push(injector.inject_fault(fault.kind));
         }
         let started_at = self.workload.get_elapsed();
-        futures::future::try_join_all(injections).await?;
-        self.log_event("undone")?;
-        self.cluster.wait_until_all_up().await?;
-        self.workload.wait_until_recovered().await?;
+        let recovery = async {
+            futures::future::try_join_all(injections).await?;
+            self.log_event("undone")?;
+            self.cluster.wait_until_all_up().await?;
+            self.workload.wait_until_recovered().await
+        };
+        tokio::select! {
+            result = recovery => result?,
+            never = watch_operations(&self.workload) => match never {},
+        }
         tokio::time::sleep(settle_time).await;
         let gaps = self.workload.measure_gaps(started_at);
         self.steps.push((step.clone(), gaps));
@@ -233,6 +241,7 @@ pub async fn run_schedule(options: &RunOptions, schedule: &[Step]) -> anyhow::Re
             run.run_step(step, options.settle_time).await.map_err(|error| error.context(format!("after {step:?}")))?;
         }
         run.wait_until_compacted().await?;
+        wait_until_reconciled(&run.workload).await?;
         run.coverage.check_paths(options.exceeds_history_budget, &run.workload.count_features())
     };
     let result = result.await;

@@ -18,6 +18,7 @@ use tidemark_timeline::Lineage;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::capacity::sample_capacity;
 use super::feed::Feed;
 
 /// A relay collects frontier reports for this long before it forwards them in one message.
@@ -44,6 +45,8 @@ enum ReportKey {
     Lookups,
     CopyCapacity,
     Loads,
+    Capacity,
+    Sizes,
     CompleteHistories,
 }
 
@@ -57,6 +60,8 @@ impl ReportKey {
             Report::Lookups(_) => Self::Lookups,
             Report::CopyCapacity(_) => Self::CopyCapacity,
             Report::Loads { .. } => Self::Loads,
+            Report::Capacity(_) => Self::Capacity,
+            Report::Sizes(_) => Self::Sizes,
             Report::CompleteHistories(_) => Self::CompleteHistories,
             Report::Holds(_) => Self::Holds,
             Report::Archives(_) => Self::Archives,
@@ -169,6 +174,8 @@ impl FeedLink {
     pub(super) fn start_reporting(self: &Arc<Self>, node: NodeId, incarnation: u64, is_worker: bool) {
         self.state.lock().identity = Some((node, incarnation));
         tidemark_runtime::spawn(self.clone().send_heartbeats(node));
+        let link = self.clone();
+        tidemark_runtime::spawn(sample_capacity(move |capacity| link.send_report(Report::Capacity(capacity), false)));
         if is_worker {
             let link = self.clone();
             tidemark_runtime::spawn(self.feed.hub.serve(&self.network, move |request| {

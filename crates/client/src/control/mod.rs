@@ -4,6 +4,7 @@
 //! **reports** that carry their whole state. Both are idempotent, so a node may change between the
 //! leader and a relay at any time, and a lost message is repaired by a later one.
 
+mod capacity;
 mod client;
 mod feed;
 mod feed_hub;

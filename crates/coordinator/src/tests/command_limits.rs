@@ -1,7 +1,14 @@
 //! A command is bounded in size, and building it plans nothing.
 
 use super::*;
-use crate::stage_planning::list_ddl_requests;
+use crate::stage_planning::{PlanRequest, list_ddl_requests};
+
+impl Harness {
+    pub(super) fn list_ddl_requests(&self, operations: &[tidemark_catalog::CatalogOp]) -> Vec<PlanRequest> {
+        let metadata = &self.state.metadata;
+        list_ddl_requests(metadata, operations, &|kind| self.leader.is_partitioned_view(metadata, kind))
+    }
+}
 
 const DEFINITION: &str =
     "CREATE MATERIALIZED VIEW docks WITH (PARTITIONS = 2) AS SELECT dock, count(*) FROM scans GROUP BY 1";
@@ -44,7 +51,7 @@ fn cuts_commit_while_a_view_is_planned_and_also_after_a_change_of_leader() {
 fn a_view_that_is_planned_before_its_creation_starts_with_its_partitions() {
     let mut harness = start_with_table();
     let ChangeRequest::ExecuteDdl(operations) = harness.bind_ddl(DEFINITION) else { unreachable!() };
-    let request = list_ddl_requests(&harness.state.metadata, &operations).remove(0);
+    let request = harness.list_ddl_requests(&operations).remove(0);
     harness.execute_ddl("CREATE TABLE concurrent (n int)");
     harness.leader.record_plan(request.compute_result(tidemark_sql::optimizer::plan_stages), harness.now_ms);
     harness.submit_request(ChangeRequest::ExecuteDdl(operations));
@@ -59,8 +66,7 @@ fn retained_history_gets_its_generation_in_the_cut_of_the_ddl_and_keeps_it() {
         harness.run_for(1_000);
         let request = harness.bind_ddl("ALTER MATERIALIZED VIEW docks SET (RETAIN HISTORY FOR '1 hour')");
         let ChangeRequest::ExecuteDdl(operations) = &request else { unreachable!() };
-        for request in list_ddl_requests(&harness.state.metadata, operations).into_iter().filter(|_| is_planned_before)
-        {
+        for request in harness.list_ddl_requests(operations).into_iter().filter(|_| is_planned_before) {
             harness.leader.record_plan(request.compute_result(tidemark_sql::optimizer::plan_stages), harness.now_ms);
         }
         harness.submit_request(request);

@@ -4,6 +4,7 @@ use tidemark_catalog::metadata::Layout;
 use tidemark_protocol::load::PartitionLoad;
 use tidemark_repr::{PartitionId, Stage};
 
+use super::reconciler::build_capacity;
 use super::*;
 
 impl Harness {
@@ -11,8 +12,23 @@ impl Harness {
         &self.state.metadata.layouts[&self.state.metadata.catalog.find_item("public", view).unwrap().id]
     }
 
+    pub(super) fn add_workers_and_views(&mut self, worker_count: usize, views: &[&str]) -> Vec<NodeId> {
+        let workers = (0..worker_count).map(|index| self.register_node(&format!("w{index}"), Role::Compute)).collect();
+        self.execute_ddl("CREATE TABLE scans (id int PRIMARY KEY, dock int)");
+        for name in views {
+            self.execute_ddl(&format!(
+                "CREATE MATERIALIZED VIEW {name} AS SELECT dock, count(*) FROM scans GROUP BY 1"
+            ));
+        }
+        workers
+    }
+
     /// Commits and publishes cuts, while each partition reports the load that `measure` returns for it and its view.
-    fn run_with_loads(&mut self, duration_ms: u64, measure: impl Fn(&str, PartitionId, u32) -> PartitionLoad) {
+    pub(super) fn run_with_loads(
+        &mut self,
+        duration_ms: u64,
+        measure: impl Fn(&str, PartitionId, u32) -> PartitionLoad,
+    ) {
         for _ in 0..duration_ms / 100 {
             let metadata = self.state.metadata.clone();
             for node in metadata.nodes.keys() {
@@ -21,7 +37,13 @@ impl Harness {
                     let name = &metadata.catalog.get_item(id.collection).unwrap().name.item;
                     measure(name, id, metadata.get_generation(id).unwrap().get_range_count())
                 });
-                self.send_report(*node, Report::Loads { loads: loads.collect(), free_bytes: u64::MAX });
+                let loads: Vec<_> = loads.collect();
+                if let Some(max_millicores) = self.worker_millicores {
+                    let used_millicores = loads.iter().filter_map(|load| load.millicores).sum();
+                    self.capacities
+                        .insert(*node, NodeCapacity { max_millicores, ..build_capacity(1, used_millicores) });
+                }
+                self.send_report(*node, Report::Loads { loads, free_bytes: u64::MAX });
             }
             self.run_for(100);
             self.leader.record_publication(self.state.get_oracle_value(), &self.state, self.now_ms);
@@ -41,11 +63,7 @@ pub(super) fn build_load(partition: PartitionId, millicores: u32) -> PartitionLo
 
 pub(super) fn start_with_views(worker_count: usize, views: &[&str]) -> (Harness, Vec<NodeId>) {
     let mut harness = Harness::new();
-    let workers = (0..worker_count).map(|index| harness.register_node(&format!("w{index}"), Role::Compute)).collect();
-    harness.execute_ddl("CREATE TABLE scans (id int PRIMARY KEY, dock int)");
-    for name in views {
-        harness.execute_ddl(&format!("CREATE MATERIALIZED VIEW {name} AS SELECT dock, count(*) FROM scans GROUP BY 1"));
-    }
+    let workers = harness.add_workers_and_views(worker_count, views);
     (harness, workers)
 }
 
@@ -124,8 +142,9 @@ fn workers_with_equally_many_views_even_out_their_measured_load_and_keep_chains(
     assert!(
         ["busy_a", "busy_b", "busy_c"].iter().all(|view| get_worker(&harness, view) == get_worker(&harness, "reader"))
     );
-    let measure = |view: &str, id, _| build_load(id, if view.starts_with("busy") { 150 } else { 1 });
-    harness.run_with_loads(5_000, measure);
+    let measure = |view: &str, id, _| build_load(id, if view.starts_with("busy") { 190 } else { 1 });
+    harness.worker_millicores = Some(1000);
+    harness.run_with_loads(50_000, measure);
     assert_ne!(get_worker(&harness, "busy_a"), get_worker(&harness, "busy_b"));
     assert_eq!(get_worker(&harness, "busy_c"), get_worker(&harness, "reader"));
     let version = harness.state.metadata.version;
@@ -134,18 +153,19 @@ fn workers_with_equally_many_views_even_out_their_measured_load_and_keep_chains(
 }
 
 #[test]
-fn many_small_views_even_out_within_seconds_and_noise_then_moves_none() {
+fn many_small_views_leave_busy_workers_and_noise_then_moves_none() {
     let names: Vec<_> = (0..110).map(|index| format!("v{index}")).collect();
     let (mut harness, workers) = start_with_views(10, &Vec::from_iter(names.iter().map(String::as_str)));
     // Every tenth view is on the same worker.
     let compute_cost = |id: PartitionId| 10 + 3 * (id.collection.0 % 10) + id.collection.0 % 7;
-    harness.run_with_loads(5_000, |_, id, _| build_load(id, compute_cost(id)));
+    harness.worker_millicores = Some(550);
+    harness.run_with_loads(60_000, |_, id, _| build_load(id, compute_cost(id)));
     let sum_costs = |node: &NodeId| -> u32 {
         let partitions = harness.state.metadata.list_view_partitions().filter(|(_, nodes)| nodes.contains(node));
         partitions.map(|(id, _)| compute_cost(id)).sum()
     };
     let loads: Vec<_> = workers.iter().map(sum_costs).collect();
-    assert!(*loads.iter().max().unwrap() * 10 < loads.iter().sum::<u32>() * 115 / 100, "{loads:?}");
+    assert!(loads.iter().max().unwrap() - loads.iter().min().unwrap() < 550 / 5, "{loads:?}");
     let run_with_noise = |harness: &mut Harness| {
         for round in 0..100 {
             harness.run_with_loads(100, |_, id, _| {

@@ -5,6 +5,7 @@ mod copies;
 
 mod generations;
 mod log_membership;
+mod reconciler;
 mod requests;
 mod witnesses;
 mod worker_memory;
@@ -16,6 +17,7 @@ use tidemark_catalog::metadata::{NodeStatus, Role};
 use tidemark_protocol::control::{
     CommitDecision, CommitOutcome, LogStatus, NodeReport, Registration, Report, RequestId,
 };
+use tidemark_protocol::load::NodeCapacity;
 use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, Timestamp};
 use tidemark_timeline::{Cut, CutHistory, FrontierException, FrontierReport, LogHead, TransactionId};
 
@@ -38,6 +40,10 @@ struct Harness {
     copying: BTreeSet<NodeId>,
     /// What each worker reports beside its frontier.
     exceptions: BTreeMap<NodeId, Vec<FrontierException>>,
+    /// The nodes that report another capacity than eight idle cores.
+    capacities: BTreeMap<NodeId, NodeCapacity>,
+    /// If set, each worker has this capacity, and uses what its views cost.
+    worker_millicores: Option<u32>,
     next_request_id: u128,
     /// Runs between two cuts. `None` stands for a planner that does not finish.
     plan_stages: Option<crate::PlanStages>,
@@ -57,6 +63,8 @@ impl Harness {
             silent: BTreeSet::new(),
             copying: BTreeSet::new(),
             exceptions: BTreeMap::new(),
+            capacities: BTreeMap::new(),
+            worker_millicores: None,
             next_request_id: 0,
             plan_stages: Some(tidemark_sql::optimizer::plan_stages),
         }
@@ -77,6 +85,7 @@ impl Harness {
             self.send_report(node, Report::Frontiers(FrontierReport { exceptions, ..frontiers.clone() }));
             let logs = metadata.logs.keys().copied().filter(|_| !self.copying.contains(&node));
             self.send_report(node, Report::CompleteHistories(logs.collect()));
+            self.report_capacity(node);
         }
         while let Some(plan_stages) = self.plan_stages
             && let Some(request) = self.leader.take_plan_request()

@@ -83,3 +83,12 @@ fn a_worker_without_memory_does_not_block_the_moves_to_another() {
     assert_eq!(harness.settle_placement(&limits, &[1 << 28; 4]), 0);
     assert!(matches!(harness.count_replicas([small_worker, large_worker]), [0, 1..=2]));
 }
+
+#[test]
+fn a_running_view_moves_to_make_room_for_a_stopped_one() {
+    let (mut harness, workers) = start_with_views(2, &["first", "second", "large"]);
+    let limits = [(workers[0], 1000), (workers[1], 1000)];
+    assert_eq!(harness.settle_placement(&limits, &[400, 400, 800]), 0);
+    let [first, second] = ["first", "second"].map(|view| &harness.get_layout(view).get_current().replicas);
+    assert_eq!(first, second);
+}

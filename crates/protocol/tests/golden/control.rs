@@ -11,6 +11,7 @@ use tidemark_expr::{RelationExpr, RouteId};
 use tidemark_protocol::control::{CommitDecision, *};
 use tidemark_protocol::load::*;
 use tidemark_protocol::node::*;
+use tidemark_protocol::operation::*;
 use tidemark_protocol::oracle::*;
 use tidemark_protocol::sessions::*;
 use tidemark_repr::{Incarnation, LogId};
@@ -191,6 +192,15 @@ fn feed_messages_keep_their_bytes() {
         },
         Report::CompleteHistories(vec![LogId(1)]),
         Report::RemovalFailure(true),
+        Report::Capacity(NodeCapacity {
+            core_mask: vec![1],
+            max_millicores: 2,
+            used_millicores: 3,
+            available_bytes: 4,
+        }),
+        Report::Sizes(
+            [(PARTITION, PartitionSize { live_bytes: 1, history_bytes: 2, change_bytes_per_second: 3 })].into(),
+        ),
     ];
     let reports = reports.map(|report| FeedRequest::Reports(vec![NodeReport { node: NODE, sequence: (1, 2), report }]));
     let mut encodings = Encodings::default();
@@ -277,6 +287,16 @@ fn control_messages_keep_their_bytes() {
             published: 3,
             nodes,
             holds,
+            operations: vec![OperationDescription {
+                subject: Subject::View(COLLECTION, 2),
+                cause: Cause::Drain,
+                targets: vec![NODE],
+                lane: Some(Lane::Second),
+                wait: Some((WaitReason::Cpu, Some(NODE))),
+                cpu_us: 3,
+                transfer_bytes: 4,
+                memory_bytes: 5,
+            }],
         })),
     ];
     let mut encodings = Encodings::default();

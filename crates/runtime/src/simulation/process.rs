@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_repr::memory::NodeMemory;
 use tokio::sync::SetOnce;
+use tokio::time::Instant;
 
 use super::{Task, block_on, get_config, network};
 
@@ -37,6 +38,9 @@ struct State {
     paused_tasks: Option<Vec<Waker>>,
     /// Replaces [`Config::task_delay`](super::Config::task_delay).
     task_delay: Option<Stalls>,
+    /// Since when `task_delay` is set, and for how long it was before.
+    slowed_since: Option<Instant>,
+    slowed_duration: Duration,
     is_disk_full: bool,
     /// The value of each [`ProcessLocal`](crate::ProcessLocal), by its address.
     locals: BTreeMap<usize, &'static (dyn Any + Send + Sync)>,
@@ -151,7 +155,16 @@ impl Process {
 
     /// Makes the machine slow, or with `None` as fast as the others.
     pub fn set_task_delay(&self, task_delay: Option<Stalls>) {
-        self.state.lock().task_delay = task_delay;
+        let slowed_duration = self.get_slowed_duration();
+        let mut state = self.state.lock();
+        (state.task_delay, state.slowed_duration) = (task_delay, slowed_duration);
+        state.slowed_since = task_delay.map(|_| Instant::now());
+    }
+
+    /// Returns the total time for which [`Self::set_task_delay`] has made the machine slow.
+    pub(crate) fn get_slowed_duration(&self) -> Duration {
+        let state = self.state.lock();
+        state.slowed_duration + state.slowed_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     pub(super) fn draw_task_delay(&self) -> Option<Duration> {

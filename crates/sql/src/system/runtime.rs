@@ -24,6 +24,11 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "name text, partitions int4, row_count int8, state_bytes int8, cpu_seconds float8, input_changes int8, \
          paced_ms int8, error text, schema text",
     ),
+    declare_relation(
+        "tidemark.operations",
+        "kind text, reason text, name text, schema text, log int4, targets text, lane int4, state text, \
+         waits_for text, waits_on text, cpu_seconds float8, transfer_bytes int8, memory_bytes int8",
+    ),
     declare_relation("tidemark.holds", "owner text, kind text, collection text, timestamp int8, age_ms int8, pid int4"),
     declare_relation("tidemark.memory", "node text, kind text, name text, schema text, bytes int8"),
     declare_relation(

@@ -50,8 +50,7 @@ fn record_process(monitor: &Monitor) {
     if let Some(resident_bytes) = tidemark_runtime::process::read_resident_bytes() {
         gauge!("process_resident_memory_bytes").set(resident_bytes as f64);
     }
-    let cpu_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-    counter!("process_cpu_seconds_total").absolute(cpu_time.tv_sec.unsigned_abs());
+    counter!("process_cpu_seconds_total").absolute(tidemark_runtime::process::read_cpu_time().as_secs());
     if let Ok(disk) = rustix::fs::statvfs(&monitor.data_directory) {
         gauge!("tidemark_disk_available_bytes").set(disk.f_bavail as f64 * disk.f_frsize as f64);
         gauge!("tidemark_disk_total_bytes").set(disk.f_blocks as f64 * disk.f_frsize as f64);
@@ -113,6 +112,12 @@ fn record_leader_state(control: &ControlClient, metadata: &Metadata, description
         let has_leader = description.nodes.iter().any(|node| node.led_logs.contains(log));
         gauge!("tidemark_log_has_leader", "log" => log.to_string()).set(u8::from(has_leader));
     }
+    for (state, is_waiting) in [("running", false), ("waiting", true)] {
+        let operations = description.operations.iter().filter(|operation| operation.wait.is_some() == is_waiting);
+        gauge!("tidemark_operations", "state" => state).set(operations.count() as f64);
+    }
+    let unplaceable = description.operations.iter().filter(|operation| operation.is_unplaceable());
+    gauge!("tidemark_unplaceable_replicas").set(unplaceable.count() as f64);
     let mut oldest = BTreeMap::new();
     for hold in &description.holds {
         oldest.entry(&hold.kind).and_modify(|time| *time = hold.timestamp.min(*time)).or_insert(hold.timestamp);

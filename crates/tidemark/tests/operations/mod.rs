@@ -12,6 +12,7 @@ mod membership;
 mod monitoring;
 mod page;
 mod readiness;
+mod reconciler;
 mod security;
 mod signals;
 

@@ -1,0 +1,85 @@
+//! What the workers' frontiers say about operations: which replicas are being built, and whether lag rises.
+
+use std::collections::BTreeSet;
+
+use tidemark_catalog::metadata::{Metadata, NodeStatus};
+use tidemark_protocol::operation::Subject;
+use tidemark_repr::{NodeId, Timestamp};
+use tidemark_timeline::{FrontierException, FrontierMerger, FrontierReport};
+
+use super::operation::Replica;
+
+/// A replica is late if it is this far behind the last cut. That is several times the usual delay of a write on
+/// separate machines, so scheduling noise pauses nothing. It includes the time for which pacing delays writers.
+const MIN_LATE_MS: u64 = 500;
+/// Lag counts as rising for this long after the number of late replicas has grown. By then the reports show the load.
+const LAG_PAUSE_MS: u64 = 3_000;
+
+fn list_reports<'a>(
+    metadata: &'a Metadata,
+    frontiers: &'a FrontierMerger,
+) -> impl Iterator<Item = (NodeId, &'a FrontierReport)> {
+    let nodes = metadata.nodes.values().filter(|node| node.status == NodeStatus::Up);
+    let reports = nodes.filter_map(|node| Some((node.id, frontiers.get_report(node.id)?)));
+    reports.filter(|(_, report)| report.metadata_version > 0)
+}
+
+/// Returns whether a replica loads its snapshot or catches up afterwards.
+fn is_building(replica: &FrontierException) -> bool {
+    !replica.is_stopped && (!replica.is_hydrated || replica.hydration_lag_ms > 0)
+}
+
+/// Returns whether `metadata` has this replica of `subject`.
+pub(super) fn is_placed(metadata: &Metadata, subject: Subject, (index, node): Replica) -> bool {
+    let nodes = match subject {
+        Subject::Log(log) => metadata.logs.get(&log).map(|log| &log.replicas),
+        Subject::View(view, generation) => {
+            metadata.layouts.get(&view).and_then(|layout| layout.get_generation(generation)?.replicas.get(index))
+        }
+    };
+    nodes.is_some_and(|nodes| nodes.contains(&node))
+}
+
+/// Lists the replicas of logs and views that live workers report as being built.
+pub(super) fn list_building_replicas(metadata: &Metadata, frontiers: &FrontierMerger) -> BTreeSet<(Subject, Replica)> {
+    let mut replicas = BTreeSet::new();
+    for (node, report) in list_reports(metadata, frontiers) {
+        let partitions =
+            report.exceptions.iter().filter(|replica| is_building(replica)).map(|replica| replica.partition);
+        replicas.extend(partitions.filter(|id| !id.is_copy()).map(|id| match metadata.get_log(id) {
+            Some(log) => (Subject::Log(log), (0, node)),
+            None => (Subject::View(id.collection, id.generation), (id.index as usize, node)),
+        }));
+    }
+    replicas.retain(|(subject, replica)| is_placed(metadata, *subject, *replica));
+    replicas
+}
+
+/// Notices that lag spreads. It counts replicas, so that one view which falls behind for good pauses nothing for good.
+#[derive(Default)]
+pub(super) struct LagTrend {
+    late_count: usize,
+    rising_until_ms: u64,
+}
+
+impl LagTrend {
+    /// Counts the late replicas at `now_ms`, and returns whether lag rises.
+    pub(super) fn record_sample(
+        &mut self,
+        metadata: &Metadata,
+        frontiers: &FrontierMerger,
+        last_cut: Timestamp,
+        now_ms: u64,
+    ) -> bool {
+        let count_late = |(_, report): (_, &FrontierReport)| {
+            let serving = report.exceptions.iter().filter(|replica| !replica.is_stopped && !is_building(replica));
+            let uppers = serving.map(|replica| replica.upper).chain([report.upper]);
+            uppers.filter(|upper| upper.saturating_add(MIN_LATE_MS) < last_cut).count()
+        };
+        let late_count = list_reports(metadata, frontiers).map(count_late).sum();
+        if late_count > std::mem::replace(&mut self.late_count, late_count) {
+            self.rising_until_ms = now_ms + LAG_PAUSE_MS;
+        }
+        now_ms < self.rising_until_ms
+    }
+}

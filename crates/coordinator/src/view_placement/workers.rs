@@ -1,0 +1,61 @@
+//! The workers that can take the replicas of a cluster's views.
+
+use std::collections::BTreeSet;
+
+use tidemark_catalog::metadata::{Metadata, NodeDescriptor, Role};
+use tidemark_catalog::{Cluster, MaterializedView};
+use tidemark_repr::NodeId;
+use tidemark_timeline::Lane;
+
+use crate::placement::is_eligible;
+
+/// The eligible workers of one cluster.
+pub(crate) struct ClusterWorkers {
+    pub(super) nodes: Vec<NodeId>,
+    pub replica_count: usize,
+    /// Whether each range needs a replica in both lanes.
+    pub(super) has_lanes: bool,
+}
+
+impl ClusterWorkers {
+    /// A cluster without workers of its own, or with only draining ones, shares all compute workers.
+    pub(crate) fn new(metadata: &Metadata, cluster: &Cluster) -> Self {
+        let is_member = |node: &NodeDescriptor| node.cluster.as_ref() == Some(&cluster.name) && !node.is_draining;
+        let workers = metadata.list_nodes(Role::Compute);
+        let is_shared = !workers.clone().any(is_member);
+        let nodes: Vec<_> =
+            workers.filter(|node| is_shared || is_member(node)).filter(is_eligible).map(|node| node.id).collect();
+        let replica_count = (cluster.replication_factor as usize).min(nodes.len().max(1));
+        Self { has_lanes: replica_count > 1 && spans_lanes(metadata, &nodes), nodes, replica_count }
+    }
+
+    pub(crate) fn for_view(metadata: &Metadata, view: &MaterializedView) -> Option<Self> {
+        Some(Self::new(metadata, metadata.catalog.get_cluster(view.cluster)?))
+    }
+
+    /// Lists the lanes that new replicas on `nodes` disturb. Without a replica in each lane, pacing has no choice anyway.
+    pub(super) fn list_lanes(&self, metadata: &Metadata, nodes: &[NodeId]) -> BTreeSet<Lane> {
+        nodes.iter().filter(|_| self.has_lanes).filter_map(|node| metadata.get_lane(*node)).collect()
+    }
+
+    /// Returns the most ranges of one view that have all their replicas on different workers.
+    pub(crate) fn count_workers_per_replica(&self) -> u32 {
+        (self.nodes.len() / self.replica_count.max(1)) as u32
+    }
+
+    /// Lists the sets of workers among which a replica can move.
+    pub(super) fn list_groups(&self, metadata: &Metadata) -> Vec<Vec<NodeId>> {
+        let list_members =
+            |lane| self.nodes.iter().copied().filter(|node| metadata.get_lane(*node) == Some(lane)).collect();
+        if self.has_lanes { Lane::ALL.map(list_members).into() } else { vec![self.nodes.clone()] }
+    }
+
+    pub(super) fn is_satisfied_by(&self, metadata: &Metadata, replicas: &[NodeId]) -> bool {
+        replicas.len() >= self.replica_count && (!self.has_lanes || spans_lanes(metadata, replicas))
+    }
+}
+
+/// Returns whether `nodes` include both lanes.
+fn spans_lanes(metadata: &Metadata, nodes: &[NodeId]) -> bool {
+    Lane::ALL.iter().all(|lane| nodes.iter().any(|node| metadata.get_lane(*node) == Some(*lane)))
+}

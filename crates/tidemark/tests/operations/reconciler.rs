@@ -1,0 +1,36 @@
+//! A replica that fits on no worker is not placed, and operators learn of it.
+
+use crate::common::http::HttpClient;
+use crate::common::{TestCluster, query_rows, wait_until_rows};
+use crate::operations::{SMALL_CLUSTER, expect_success};
+
+#[tokio::test]
+async fn a_replica_without_memory_is_reported_until_it_fits() {
+    let flags = ["--workers-per-cluster=4", "--replication-factor=2", "--restart-delay=1h"];
+    // Each worker has memory for two of the views.
+    let limit_flag = "--set=compute.total-view-memory-limit-bytes=11000000";
+    let cluster = TestCluster::start(&[&SMALL_CLUSTER[..4], &flags, &[limit_flag]].concat());
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE pages (id int PRIMARY KEY)").await;
+    for index in 0..4 {
+        let query = "SELECT id, repeat(id::text, 5000) FROM pages";
+        query_rows(&client, &format!("CREATE MATERIALIZED VIEW texts_{index} WITH (PARTITIONS = 1) AS {query}")).await;
+    }
+    query_rows(&client, "INSERT INTO pages SELECT generate_series(1000, 1199)").await;
+    let sql = "SELECT count(*) FROM tidemark.view_statistics WHERE state_bytes > 4000000";
+    wait_until_rows(&client, sql, &["4"]).await;
+
+    cluster.get_node("compute-0").send_signal(libc::SIGKILL);
+    let operations = "SELECT kind || ', ' || reason || ', ' || state || ', ' || waits_for FROM tidemark.operations";
+    wait_until_rows(&client, operations, &["rebuild, lost redundancy, waiting, memory"; 2]).await;
+    let replicas = "SELECT count(*) FROM tidemark.placements WHERE name LIKE 'texts%'";
+    wait_until_rows(&client, replicas, &["6"]).await;
+    let http = HttpClient::new(&cluster.get_node("coordinator-0").http_address);
+    http.wait_for_response("/metrics", 200, "\ntidemark_unplaceable_replicas 2\n").await;
+    let status = expect_success(cluster.run_tool(&["status"]));
+    assert!(status.contains("Replicas that fit on no worker\n") && status.contains("waits for memory on"), "{status}");
+
+    query_rows(&client, "DELETE FROM pages WHERE id > 1000").await;
+    wait_until_rows(&client, &format!("{replicas} AND is_hydrated"), &["8"]).await;
+    http.wait_for_response("/metrics", 200, "\ntidemark_unplaceable_replicas 0\n").await;
+}
