@@ -219,6 +219,9 @@ async fn wait_for_nodes(
     while !has_running_nodes(&network, &control.get_metadata(), &nodes).await {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+    // A statement uses the metadata of the published cut, which can be older than the committed metadata.
+    let version = control.get_metadata().version;
+    control.watch_published().wait_for(|published| published.metadata_version >= version).await?;
     for address in nodes.iter().filter_map(|node| node.sql_address.as_ref()) {
         while tokio::net::TcpStream::connect(address).await.is_err() {
             tokio::time::sleep(POLL_INTERVAL).await;
