@@ -1,8 +1,8 @@
 """Records one alert each time a shipment becomes late, and neither misses nor repeats one across restarts.
 
 The job subscribes to the view late_shipments. At each progress row it stores the alerts since the
-previous one together with that progress time, in one transaction. After a restart it resumes at
-the stored time. The view's RETAIN HISTORY is the longest downtime that it can bridge.
+previous one together with that row's resume token, in one transaction. After a restart it resumes from
+the stored token. The view's RETAIN HISTORY is the longest downtime that it can bridge.
 
     python examples/alerting_job.py postgres://postgres@127.0.0.1:6875/postgres
 """
@@ -24,7 +24,7 @@ CREATE TABLE IF NOT EXISTS shipments (id bigint PRIMARY KEY, due_at timestamptz 
 CREATE MATERIALIZED VIEW IF NOT EXISTS late_shipments WITH (RETAIN HISTORY FOR '24h') AS
     SELECT id FROM shipments WHERE NOT is_delivered AND mz_now() >= due_at;
 CREATE TABLE IF NOT EXISTS alerts (shipment_id bigint NOT NULL, raised_at bigint NOT NULL);
-CREATE TABLE IF NOT EXISTS alert_checkpoints (job text PRIMARY KEY, progress bigint);
+CREATE TABLE IF NOT EXISTS alert_checkpoints (job text PRIMARY KEY, resume_token text);
 INSERT INTO alert_checkpoints VALUES ('late_shipments', NULL) ON CONFLICT DO NOTHING
 """
 # Without alerts, the checkpoint still advances this often, so that it stays inside the retained history.
@@ -37,11 +37,12 @@ class CheckpointMoved(Exception):
     """Another instance of the job has advanced the checkpoint."""
 
 
-def store_alerts(connection: Connection, alerts: list[Alert], checkpoint: int | None, progress: int) -> None:
-    """Stores the alerts and moves the checkpoint to progress, atomically."""
+def store_alerts(connection: Connection, alerts: list[Alert], checkpoint: str | None, token: str) -> None:
+    """Stores the alerts and moves the checkpoint to token, atomically."""
     with connection.transaction():
-        update = "UPDATE alert_checkpoints SET progress = %s WHERE job = 'late_shipments' AND progress IS NOT DISTINCT FROM %s"
-        if connection.execute(update, [progress, checkpoint]).rowcount == 0:
+        update = """UPDATE alert_checkpoints SET resume_token = %s
+            WHERE job = 'late_shipments' AND resume_token IS NOT DISTINCT FROM %s"""
+        if connection.execute(update, [token, checkpoint]).rowcount == 0:
             raise CheckpointMoved(f"the checkpoint is no longer {checkpoint}")
         with connection.cursor().copy("COPY alerts FROM STDIN") as copy:
             for alert in alerts:
@@ -50,27 +51,23 @@ def store_alerts(connection: Connection, alerts: list[Alert], checkpoint: int | 
 
 def follow_changes(subscriber: Connection, writer: Connection) -> Iterator[list[Alert]]:
     """Stores alerts from the checkpoint onwards, and yields each batch once it is stored."""
-    [(checkpoint,)] = writer.execute("SELECT progress FROM alert_checkpoints WHERE job = 'late_shipments'")
+    [(checkpoint,)] = writer.execute("SELECT resume_token FROM alert_checkpoints WHERE job = 'late_shipments'")
     declare = "DECLARE changes CURSOR FOR SUBSCRIBE late_shipments"
     if checkpoint is None:
-        subscriber.execute(f"{declare} WITH (PROGRESS)")
+        subscriber.execute(f"{declare} WITH (RESUME TOKEN)")
     else:
-        # The checkpoint is a row of this deployment. One that came with a backup precedes the restore and is refused.
-        # A job that stores its checkpoint elsewhere must store the deployment's identity with it.
-        options = "SNAPSHOT = false, PROGRESS, DEPLOYMENT = current_setting('deployment_identity')"
-        subscriber.execute(f"{declare} WITH ({options}) AS OF %s", [checkpoint - 1])
-    # The first progress row precedes the snapshot, so it is no resume point.
-    subscriber.execute("FETCH 1 changes")
+        subscriber.execute(f"{declare} WITH (RESUME TOKEN, RESUME AFTER = %s)", [checkpoint])
     alerts: list[Alert] = []
+    next_checkpoint_timestamp = 0
     while True:
-        for timestamp, is_progress, diff, shipment_id in subscriber.execute("FETCH 1000 changes"):
-            if not is_progress:
-                if diff > 0:
-                    alerts.append((shipment_id, timestamp))
-            elif alerts or checkpoint is None or timestamp >= checkpoint + IDLE_CHECKPOINT_INTERVAL_MS:
-                store_alerts(writer, alerts, checkpoint, timestamp)
+        for timestamp, is_progress, token, diff, shipment_id in subscriber.execute("FETCH 1000 changes"):
+            if not is_progress and diff > 0:
+                alerts.append((shipment_id, timestamp))
+            if token is not None and (alerts or timestamp >= next_checkpoint_timestamp):
+                store_alerts(writer, alerts, checkpoint, token)
                 yield alerts
-                alerts, checkpoint = [], timestamp
+                alerts, checkpoint = [], token
+                next_checkpoint_timestamp = timestamp + IDLE_CHECKPOINT_INTERVAL_MS
 
 
 def run_job(url: str) -> None:
@@ -83,7 +80,7 @@ def run_job(url: str) -> None:
                 for alerts in follow_changes(subscriber, writer):
                     failure_count = 0
                     print(f"stored {len(alerts)} alerts", flush=True)
-        # Error 72000, a checkpoint older than the history, is not among these: it needs an operator.
+        # Error 72000, a checkpoint that is too old or from another history, is not among these: it needs an operator.
         except (psycopg.OperationalError, psycopg.errors.IdleInTransactionSessionTimeout, CheckpointMoved) as error:
             failure_count += 1
             if failure_count == MAX_ATTEMPT_COUNT:

@@ -1,6 +1,6 @@
 # K7: a position of a restored deployment continues on the original
 
-**Open. Found by** the design of `DEPLOYMENT`; a tester's script confirmed it.
+**Found by** the design of `DEPLOYMENT`; a tester's script confirmed it.
 
 **How it shows.** A subscriber resumes on the original deployment from a position of a restored one, without `DEPLOYMENT`. It gets changes
 that do not fit its rows.
@@ -24,4 +24,7 @@ receives the same bytes in both runs. It must accept both or refuse both.
 Only the first was measured, and none was built. A resume with `DEPLOYMENT` is always checked. A plain one is refused on a restored deployment, and on
 the original if its coordinators were stopped at that time.
 
-**Test.** An expected failure in `tests/known_issues`: `k7_resume_on_original.py`.
+**Fix.** The argument above shows that the position must say more than a time. The documented resume now uses a
+[token](../decisions/resume-tokens.md), which the original refuses. A plain `AS OF t` still means this deployment's changes after `t`.
+
+**Test.** `an_original_and_a_restored_deployment_accept_only_their_own_tokens`, and the simulator's `Fork`.

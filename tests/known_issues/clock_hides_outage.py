@@ -1,14 +1,13 @@
 """The coordinators restart with wall clocks that continue where they stopped, as after a restore of whole machines.
 
-D36: a write commits long after its deadline. W84: a resume from a time that a rollback has lost is accepted.
+D36: a write commits long after its deadline.
 With --control the coordinators restart with --min-timestamp at the true time.
 """
 
-import sys
 import tempfile
 import time
 
-from harness import is_error, wait_until
+from harness import wait_until
 from operations import IS_CONTROL, OperatedCluster, report_result
 
 
@@ -42,34 +41,8 @@ def check_write_deadline(connection):
     report_result(is_absent and len(rows) == 2, f"after the deadline, the table has grown to {len(rows)} rows")
 
 
-def copy_all_directories(source_suffix, target_suffix):
-    for directory in map(cluster.get_data_directory, cluster.names):
-        cluster.copy_directory(directory + source_suffix, directory + target_suffix)
-
-
-def check_resume(connection):
-    cluster.kill_nodes(*cluster.names)
-    copied_at = time.time()
-    copy_all_directories("", ".old")
-    cluster.start_nodes(*cluster.names)
-    connection = cluster.connect_with_retry()
-    connection.run_query("UPDATE loads SET status = 'loaded'")
-    time.sleep(5)
-    lost_timestamp = fetch_timestamp(connection)
-    cluster.kill_nodes(*cluster.names)
-    copy_all_directories(".old", "")
-    start_coordinators(copied_at)
-    cluster.start_nodes(*(name for name in cluster.names if not name.startswith("coordinator")))
-    connection = cluster.connect_with_retry()
-    assert wait_until(lambda: fetch_timestamp(connection) > lost_timestamp, 60)
-    connection.run_query("UPDATE loads SET status = 'cancelled'")
-    times = f"AS OF {lost_timestamp} UP TO {fetch_timestamp(connection) + 1}"
-    result = connection.try_query(f"SUBSCRIBE loads WITH (SNAPSHOT = false) {times}")
-    report_result(not is_error(result), f"the resume gave {result}")
-
-
 with tempfile.NamedTemporaryFile("w") as offset_file:
     cluster = OperatedCluster(frontend_count=1, flags={"coordinator": [f"--clock-offset-file={offset_file.name}"]})
     first_connection = cluster.open_connection()
     first_connection.run_query("CREATE TABLE loads (id int, status text); INSERT INTO loads VALUES (1, 'planned')")
-    (check_resume if "W84" in sys.argv else check_write_deadline)(first_connection)
+    check_write_deadline(first_connection)

@@ -24,7 +24,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
         Target::ALL.into_iter().flat_map(|target| [PacketLoss, Overload, PowerLoss].map(|kind| (kind, target))),
     );
     types.extend([Ingest, ReplicatedCompute, UnreplicatedCompute, Serving].map(|target| (Replacement, target)));
-    types.extend([ClusterPowerLoss, Restore, DelayedOracleRequests].map(|kind| (kind, CoordinatorLeader)));
+    types.extend([ClusterPowerLoss, Restore, Fork, DelayedOracleRequests].map(|kind| (kind, CoordinatorLeader)));
     types.extend([CoordinatorLeader, Ingest, ReplicatedCompute, Frontend, Serving].map(|target| (Burst, target)));
     types.push((EmptyFullDisk, Ingest));
     types.extend([CoordinatorFollower, Ingest].map(|target| (StartOnFullDisk, target)));
@@ -49,7 +49,7 @@ fn count_required_nodes(kind: FaultKind, target: Target) -> usize {
         (Replacement, ReplicatedCompute) => 2 * LANE_COUNT,
         (Replacement, UnreplicatedCompute) => 2,
         (_, CoordinatorFollower) => MIN_REDUNDANT_COUNT,
-        (ClusterRestart | ClusterPowerLoss | Restore | KillWhileIdle | DelayedOracleRequests, _) => 1,
+        (ClusterRestart | ClusterPowerLoss | Restore | Fork | KillWhileIdle | DelayedOracleRequests, _) => 1,
         (_, CoordinatorLeader | Ingest) if kind.loses_data() || !kind.is_local() => MIN_REDUNDANT_COUNT,
         _ => 1,
     }

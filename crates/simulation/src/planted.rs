@@ -11,12 +11,15 @@ const MAX_SEED: u64 = 8;
 /// The longer schedules repeat one step for the sake of real processes. Here a further seed is cheaper.
 const MAX_STEP_COUNT: usize = 3;
 /// The bugs that cost only availability. For all others, only a wrong answer counts as a detection.
-const OUTAGE_BUGS: [&str; 2] = ["unreachable-leader-stays", "both-lanes-disturbed"];
+const OUTAGE_BUGS: &[&str] = &["token-of-start-epoch", "unreachable-leader-stays", "both-lanes-disturbed"];
 
-/// Each of these disables the fix of a fault that a release had.
-const DISABLED_FIXES: [PlantedBug; 5] = [
+/// Each of these disables or weakens the fix of a fault that a release had.
+const DISABLED_FIXES: &[PlantedBug] = &[
     PlantedBug { name: "both-lanes-disturbed", faults: &[(Repartition, Frontend); 2] },
     PlantedBug { name: "unchecked-incarnation", faults: &[(DuplicateOfPausedProcess, Ingest)] },
+    PlantedBug { name: "token-without-epoch", faults: &[(Fork, CoordinatorLeader)] },
+    PlantedBug { name: "token-past-end-of-epoch", faults: &[(Fork, CoordinatorLeader)] },
+    PlantedBug { name: "token-of-start-epoch", faults: &[(Kill, CoordinatorLeader); 2] },
     PlantedBug { name: "missed-existing-error", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "outage-as-running-time", faults: &[(QuorumLoss, CoordinatorLeader)] },
     PlantedBug { name: "unreachable-leader-stays", faults: &[(UnacceptedConnections, Ingest)] },
@@ -25,7 +28,7 @@ const DISABLED_FIXES: [PlantedBug; 5] = [
 pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
     let shorten_schedule =
         |bug: PlantedBug| PlantedBug { faults: bug.faults.get(..MAX_STEP_COUNT).unwrap_or(bug.faults), ..bug };
-    PLANTED_BUGS.into_iter().chain(DISABLED_FIXES).map(shorten_schedule)
+    PLANTED_BUGS.into_iter().chain(DISABLED_FIXES.iter().copied()).map(shorten_schedule)
 }
 
 pub fn parse_bug(name: &str) -> Result<PlantedBug, String> {

@@ -259,8 +259,8 @@ pub struct CopyOptions {
     pub is_day_first: Option<bool>,
 }
 
-/// A `SUBSCRIBE`. The statement's columns are `mz_timestamp`, `mz_progressed` (with `PROGRESS`), `mz_diff` or
-/// `mz_state`, then those of `relation`.
+/// A `SUBSCRIBE`. The statement's columns are `mz_timestamp`, `mz_progressed` (with `PROGRESS`), `mz_resume_token`
+/// (with `RESUME TOKEN`), `mz_diff` or `mz_state`, then those of `relation`.
 #[derive(Clone, Debug)]
 pub struct SubscribePlan {
     /// The subscribed rows. For a named collection it is a `Get`, with at most a `Project` above it.
@@ -271,12 +271,23 @@ pub struct SubscribePlan {
     pub with_snapshot: bool,
     /// The `PROGRESS` option.
     pub with_progress: bool,
+    /// The `RESUME TOKEN` option, which implies `with_progress`.
+    pub with_resume_token: bool,
+    /// The `RESUME AFTER` option: a `text` that reads no column. It excludes `with_snapshot` and `as_of`.
+    pub resume_after: Option<ScalarExpr>,
     /// The `DEPLOYMENT` option: a `text` that reads no column.
     pub deployment: Option<ScalarExpr>,
     /// The `AS OF` time: a `bigint` that reads no column.
     pub as_of: Option<ScalarExpr>,
     /// The exclusive `UP TO` time: a `bigint` that reads no column.
     pub up_to: Option<ScalarExpr>,
+}
+
+impl SubscribePlan {
+    /// Returns whether the statement states the time at which it starts.
+    pub fn has_start_time(&self) -> bool {
+        self.as_of.is_some() || self.resume_after.is_some()
+    }
 }
 
 /// An `EXPLAIN`.

@@ -104,6 +104,11 @@ impl Lineage {
         (timestamp + 1 < next_cut).then_some(previous.last_cut)
     }
 
+    /// Lists the identifiers of the retained epochs at whose end `timestamp` is closed, oldest first.
+    pub fn list_closing_epochs(&self, timestamp: Timestamp) -> impl Iterator<Item = u64> {
+        self.epochs.range(self.epochs.partition_point(|epoch| epoch.last_cut + 1 < timestamp)..).map(|epoch| epoch.id)
+    }
+
     fn count_epochs(&self) -> usize {
         self.discarded_count + self.epochs.len()
     }

@@ -70,8 +70,9 @@ impl Cluster {
             cluster.network.add_alias(address, node)?;
         }
         for node in cluster.list_nodes() {
+            let is_new = options.platform.list_files(&cluster.get_data_directory(node))?.is_empty();
             let process_options = ProcessOptions {
-                should_initialize: topology.list_coordinators().contains(&node),
+                should_initialize: is_new && topology.list_coordinators().contains(&node),
                 ..cluster.get_process_options(node)
             };
             *cluster.processes[node].lock() = Some(cluster.spawn_process(node, &process_options)?);
@@ -83,6 +84,15 @@ impl Cluster {
     /// Starts another deployment with the same flags and names but no serving and spare workers, in `directory`.
     pub async fn start_other_deployment(&self, directory: &Path) -> anyhow::Result<Self> {
         Self::start(&self.options, directory, Topology { serving_count: 0, spare_count: 0, ..self.topology }).await
+    }
+
+    /// Starts a copy of all data directories in `directory`. Only in the simulator is that copy atomic.
+    pub async fn start_fork(&self, directory: &Path) -> anyhow::Result<Self> {
+        for node in self.list_nodes() {
+            let copy = directory.join(self.topology.get_node_name(node));
+            self.platform.copy_directory(&self.get_data_directory(node), &copy)?;
+        }
+        Self::start(&self.options, directory, self.topology).await
     }
 
     pub fn list_nodes(&self) -> Range<usize> {

@@ -138,6 +138,9 @@ pub enum FaultKind {
     /// A backup is taken and restored into another deployment.
     #[value(skip)]
     Restore,
+    /// A copy of all data directories starts as another deployment.
+    #[value(skip)]
+    Fork,
 }
 
 impl FaultKind {

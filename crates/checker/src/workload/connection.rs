@@ -110,6 +110,16 @@ async fn await_response<T>(
     Err(Failure::new(code, message))
 }
 
+/// Parses a `row` of `N` integers. NULL and false are 0, and true is 1.
+pub fn parse_integers<const N: usize>(row: &[String]) -> Option<[i64; N]> {
+    let parse_value = |text: &String| match text.as_str() {
+        "" | "f" => Some(0),
+        "t" => Some(1),
+        text => text.parse().ok(),
+    };
+    row.iter().map(parse_value).collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
 /// A connected byte stream.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -216,14 +226,8 @@ impl Connection {
 
     /// Runs `sql` and returns its rows of `N` integers. NULL and false are 0, and true is 1.
     pub async fn query_integers<const N: usize>(&self, sql: &str) -> Result<Vec<[i64; N]>, Failure> {
-        let parse_value = |text: &String| match text.as_str() {
-            "" | "f" => Some(0),
-            "t" => Some(1),
-            text => text.parse().ok(),
-        };
-        let parse_row = |row: &[String]| row.iter().map(parse_value).collect::<Option<Vec<_>>>()?.try_into().ok();
         let rows = self.query_text(sql).await?;
-        rows.iter().map(|row| parse_row(row).ok_or_else(|| Failure::from_malformed((sql, row)))).collect()
+        rows.iter().map(|row| parse_integers(row).ok_or_else(|| Failure::from_malformed((sql, row)))).collect()
     }
 
     /// Runs `sql`, which returns one integer.

@@ -1,11 +1,11 @@
-//! Sessions that subscribe, and resume by the documented recipe.
+//! Sessions that subscribe, and resume from a token or from a timestamp.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::RngExt;
 
-use super::connection::{Connection, Failure};
+use super::connection::{Connection, Failure, parse_integers};
 use super::session::Session;
 use crate::history::{Event, Promise, ReadMode, Subscription, SubscriptionError};
 use crate::model::{DivisionByZero, Query, Relation, Timestamp};
@@ -20,9 +20,10 @@ const MAX_RESUME_DELAY_MS: u64 = 600;
 const MIN_OUTAGE_MS: Timestamp = 100;
 
 /// The last progress row of a subscriber.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct ResumePoint {
     progress: Timestamp,
+    token: String,
     /// The timestamp of the row before it. A resume there has changes exactly at its progress time.
     previous_timestamp: Timestamp,
     received_at: Duration,
@@ -39,13 +40,21 @@ impl Session {
     ) -> Result<(), Failure> {
         // The time before a change of a fallible view can have an error, and is then no resume point.
         let uses_progress = Relation::FALLIBLE.contains(&relation) || self.random.random();
-        let resumed_at =
-            self.resume_point.map(|point| if uses_progress { point.progress } else { point.previous_timestamp });
+        let point = self.resume_point.as_ref();
+        let resumed_at = point.map(|point| if uses_progress { point.progress } else { point.previous_timestamp });
+        let options = match point.zip(resumed_at) {
+            Some((point, _)) if uses_progress && self.random.random() => {
+                format!("WITH (RESUME TOKEN, RESUME AFTER = '{}')", point.token)
+            }
+            Some((_, progress)) => format!("WITH (SNAPSHOT = false, RESUME TOKEN) AS OF {progress} - 1"),
+            None => "WITH (RESUME TOKEN)".into(),
+        };
+        let statement = format!("SUBSCRIBE {source} {options}");
         let query = Query::for_relation(relation);
         let mut subscription =
             Subscription { session: self.index, query, uses_copy: false, resumed_at, events: Vec::new(), error: None };
         let first_timestamp = connection.query_integer("SELECT mz_now()").await?;
-        let result = self.fetch_events(connection, &mut subscription, source, fetch_limit).await;
+        let result = self.fetch_events(connection, &mut subscription, &statement, fetch_limit).await;
         if result.as_ref().is_err_and(|failure| failure.code == DivisionByZero::CODE) {
             let last_timestamp = connection.query_integer("ROLLBACK; SELECT mz_now()").await.unwrap_or(Timestamp::MAX);
             let as_of = resumed_at.map(|progress| progress - 1);
@@ -95,27 +104,27 @@ impl Session {
         &mut self,
         connection: &Connection,
         subscription: &mut Subscription,
-        source: &str,
+        statement: &str,
         fetch_limit: usize,
     ) -> Result<(), Failure> {
-        let options = match subscription.resumed_at {
-            Some(progress) => format!("WITH (SNAPSHOT = false, PROGRESS) AS OF {progress} - 1"),
-            None => "WITH (PROGRESS)".into(),
-        };
-        connection.execute_sql(&format!("BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE {source} {options}")).await?;
+        connection.execute_sql(&format!("BEGIN; DECLARE changes CURSOR FOR {statement}")).await?;
         for fetch_count in 1..=fetch_limit {
             if self.recorder.is_stopping() {
                 break;
             }
             // A short last fetch disconnects in the middle of a timestamp.
             let row_limit = if fetch_count == fetch_limit { self.random.random_range(1..4) } else { 10_000 };
-            let rows = connection.query_integers::<7>(&format!("FETCH {row_limit} changes")).await?;
+            let rows = connection.query_text(&format!("FETCH {row_limit} changes")).await?;
             let received_at = self.recorder.get_elapsed();
-            for [timestamp, is_progress, diff, row @ ..] in rows {
+            for mut values in rows {
+                let token = values.remove(2);
+                let [timestamp, is_progress, diff, row @ ..] =
+                    parse_integers::<7>(&values).ok_or_else(|| Failure::from_malformed((statement, &values)))?;
                 let start = subscription.events.first().map_or(timestamp, |first| first.timestamp);
                 if is_progress == 1 && timestamp > start {
                     let previous_timestamp = subscription.events.last().map_or(0, |last| last.timestamp).max(start + 1);
-                    self.resume_point = Some(ResumePoint { progress: timestamp, previous_timestamp, received_at });
+                    self.resume_point =
+                        Some(ResumePoint { progress: timestamp, token, previous_timestamp, received_at });
                     self.record_success();
                 }
                 let change = (is_progress == 0).then_some((row, diff));

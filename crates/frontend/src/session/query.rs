@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use tidemark_catalog::{Catalog, Item};
-use tidemark_expr::{Context, ContextValue};
+use tidemark_expr::{Context, ContextValue, ScalarExpr};
 use tidemark_protocol::sessions::{Signal, SignalAuthority};
 use tidemark_query::{PreparedQuery, StatementContext, Transaction, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
@@ -28,8 +28,8 @@ use crate::server::Frontend;
 use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};
 use crate::subscribe::{
-    SubscribedQuery, Subscription, SubscriptionRequest, check_archived_views, check_position, check_resume_time,
-    check_same_rows, find_upgrade_after,
+    ResumeToken, SubscribedQuery, Subscription, SubscriptionRequest, check_archived_views, check_position,
+    check_resume_time, check_same_rows, find_upgrade_after, wait_until_in_lineage,
 };
 use crate::threads::{MAX_SESSION_THREAD_WORK_BYTES, move_task};
 
@@ -248,13 +248,30 @@ impl Session {
         Ok(earlier)
     }
 
+    /// Evaluates the `expression` of `RESUME AFTER`. Fails with 72000 if the token belongs to another history.
+    async fn evaluate_resume_token(&mut self, expression: &ScalarExpr, parameters: &Row) -> SqlResult<ResumeToken> {
+        let value = self.evaluate_constant(expression, parameters)?;
+        let Some(text) = value.get_datum(0).as_text() else {
+            return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "RESUME AFTER must not be null"));
+        };
+        let token: ResumeToken = text.parse()?;
+        // The tokens of this history have published times, so the refusal of a future one needs no wait.
+        let timestamp = self.ask_oracle().await?.timestamp.min(token.as_of);
+        let lineage = self.frontend.node.control.watch_lineage();
+        self.connection.wait_for(wait_until_in_lineage(&lineage, timestamp)).await?;
+        token.check_lineage(&lineage.borrow()).map(|()| token)
+    }
+
     async fn start_subscription(
         &mut self,
         prepared: &Prepared,
         plan: &SubscribePlan,
         parameters: &Row,
     ) -> SqlResult<Box<Subscription>> {
-        let as_of = self.evaluate_timestamp(plan.as_of.as_ref(), parameters, "AS OF").await?;
+        let as_of = match &plan.resume_after {
+            Some(token) => Some(self.evaluate_resume_token(token, parameters).await?.as_of),
+            None => self.evaluate_timestamp(plan.as_of.as_ref(), parameters, "AS OF").await?,
+        };
         let up_to = self.evaluate_timestamp(plan.up_to.as_ref(), parameters, "UP TO").await?;
         // This check precedes the wait for `as_of`, which another deployment's timestamp can make long.
         let deployment = plan.deployment.as_ref().map(|name| self.evaluate_constant(name, parameters)).transpose()?;
@@ -278,7 +295,7 @@ impl Session {
         let upgraded_at = as_of.and_then(|_| find_upgrade_after(timestamp, &lineage.borrow(), &catalog));
         if as_of.is_some() && !plan.with_snapshot {
             let is_table_projection = compiled.get_row_source().is_table_projection;
-            check_resume_time(&plan.relation, is_table_projection, timestamp, &lineage.borrow(), &catalog)?;
+            check_resume_time(plan, is_table_projection, timestamp, &lineage.borrow(), &catalog)?;
         }
         if let Some(upgraded_at) = upgraded_at {
             check_archived_views(&plan.relation, timestamp, up_to, upgraded_at, &catalog)?;

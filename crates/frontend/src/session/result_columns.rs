@@ -39,7 +39,7 @@ impl Session {
         // As in PostgreSQL, DDL makes a named statement fail. With `AS OF`, preparing it again would not help.
         let has_as_of = match &portal.prepared.compiled.action {
             Action::Select(select) => select.as_of.is_some(),
-            Action::Subscribe(plan) => plan.as_of.is_some(),
+            Action::Subscribe(plan) => plan.has_start_time(),
             _ => false,
         };
         (!portal.has_named_statement || has_as_of)

@@ -116,7 +116,7 @@ impl SubscriptionEncoder {
             Ok(row_count)
         };
         match event {
-            Event::Progress(_) => encode(output),
+            Event::Progress(..) => encode(output),
             Event::Changes(..) => cache.write_event(&event, &self.format, output, encode),
         }
     }
@@ -130,7 +130,8 @@ mod tests {
     use super::*;
 
     fn build_format(format: CopyFormat) -> Arc<EventFormat> {
-        let envelope = Envelope { column_count: 1, upsert_key_count: None, with_progress: false };
+        let envelope =
+            Envelope { column_count: 1, upsert_key_count: None, with_progress: false, with_resume_token: false };
         let (options, column_types) = (CopyOptions::new(format), vec![ScalarType::Int8]);
         Arc::new(EventFormat { envelope, options, column_types, time_zone: TimeZone::UTC })
     }

@@ -14,14 +14,18 @@ pub struct Envelope {
     /// With `ENVELOPE UPSERT`, the number of leading columns that form the key.
     pub upsert_key_count: Option<usize>,
     pub with_progress: bool,
+    pub with_resume_token: bool,
 }
 
 impl Envelope {
     /// Appends the rows of `event`.
     pub fn push_rows(&self, event: &Event, packer: &mut RowPacker, output: &mut VecDeque<Row>) {
         match event {
-            Event::Progress(timestamp) => {
+            Event::Progress(timestamp, token) => {
                 packer.extend([Datum::Int(*timestamp as i64), Datum::Bool(true)]);
+                if self.with_resume_token {
+                    packer.push(token.map(|token| token.to_string()).as_deref().map_or(Datum::Null, Datum::Text));
+                }
                 packer.extend(std::iter::repeat_n(Datum::Null, 1 + self.column_count));
                 output.push_back(packer.finish());
             }
@@ -39,6 +43,7 @@ impl Envelope {
         let mut build_row = |change: Datum<'_>, row: &RowRef, null_count: usize| {
             packer.push(Datum::Int(timestamp as i64));
             packer.extend(self.with_progress.then_some(Datum::Bool(false)));
+            packer.extend(self.with_resume_token.then_some(Datum::Null));
             packer.push(change);
             packer.push_row(row);
             packer.extend(std::iter::repeat_n(Datum::Null, null_count));
@@ -76,7 +81,8 @@ mod tests {
             [(1, "new", 1), (2, "old", -1), (2, "new", 1), (3, "old", -1), (4, "a", 1), (4, "b", 1), (5, "a", 2)];
         let changes = changes.map(|(key, value, diff)| (Row::pack([Datum::Int(key), Datum::Text(value)]), diff));
         let mut output = VecDeque::new();
-        let envelope = Envelope { column_count: 2, upsert_key_count: Some(1), with_progress: false };
+        let envelope =
+            Envelope { column_count: 2, upsert_key_count: Some(1), with_progress: false, with_resume_token: false };
         envelope.push_rows(&Event::Changes(7, changes.into_iter().collect()), &mut RowPacker::new(), &mut output);
         let expected = [
             ("upsert", 1, Datum::Text("new")),

@@ -156,7 +156,7 @@ mod tests {
                         prop_assert!(!is_failed(time) && !rows.is_empty() && time >= last_marker);
                         changes.extend(rows.iter().map(|(row, diff)| (row.to_row(), diff)));
                     }
-                    Event::Progress(marker) => {
+                    Event::Progress(marker, _) => {
                         prop_assert!(!is_failed(marker - 1));
                         let expected = build_replacement(states[0].0, states[marker as usize - 1].0);
                         prop_assert_eq!(RowBatch::from_iter(changes.clone()).consolidate(), expected);

@@ -14,6 +14,7 @@ mod failures;
 mod input;
 mod multiset;
 mod position;
+mod resume_token;
 mod sequencer;
 mod steps;
 mod upsert;
@@ -35,10 +36,11 @@ pub use self::definition::{SubscribedQuery, check_same_rows};
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
 use self::input::InputStream;
-use self::position::wait_until_in_lineage;
 pub use self::position::{
     check_archived_views, check_position, check_resume_time, find_upgrade_after, is_table_projection,
+    wait_until_in_lineage,
 };
+pub use self::resume_token::ResumeToken;
 use self::sequencer::{Event, Sequencer};
 use crate::security::access::ReadAccess;
 use crate::server::Frontend;
@@ -112,7 +114,9 @@ impl Subscription {
             column_count: relation.get_arity(),
             upsert_key_count: plan.upsert_key_count,
             with_progress: plan.with_progress,
+            with_resume_token: plan.with_resume_token,
         };
+        let sequencer = Sequencer::new(plan.with_progress, as_of, up_to);
         metrics::gauge!("tidemark_sql_subscriptions").increment(1);
         Ok(Self {
             access,
@@ -120,7 +124,7 @@ impl Subscription {
             stream,
             evaluation,
             snapshot_hold: Some(snapshot_hold),
-            sequencer: Sequencer::new(plan.with_progress, as_of, up_to),
+            sequencer: if plan.has_start_time() && !plan.with_snapshot { sequencer.into_resumed() } else { sequencer },
             events: VecDeque::new(),
             envelope,
             packer: RowPacker::new(),

@@ -2,7 +2,8 @@
 //!
 //! After a backup, the original and a restored deployment use the same timestamps for different contents. So a
 //! timestamp alone is a position only in a deployment that was never restored. An upgrade and a rollback of all data
-//! directories also change the contents of past times, and the lineage of the cuts reveals both.
+//! directories also change the contents of past times, and the lineage of the cuts reveals the upgrade. It reveals the
+//! rollback only if the timeline has skipped the lost times. A [token](super::ResumeToken) has neither limit.
 
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use tokio::sync::watch;
 
 /// Waits until a cut of `lineage` has closed `timestamp`, and returns the last closed time. The oracle can be ahead of
 /// the feed, and only the lineage tells whether a time lies between two epochs. Cancel safe.
-pub(super) async fn wait_until_in_lineage(lineage: &watch::Receiver<Lineage>, timestamp: Timestamp) -> Timestamp {
+pub async fn wait_until_in_lineage(lineage: &watch::Receiver<Lineage>, timestamp: Timestamp) -> Timestamp {
     loop {
         let last_closed = lineage.borrow().get_last_cut() + 1;
         if timestamp <= last_closed {
@@ -45,15 +46,13 @@ pub fn check_position(
         }
         _ => return Ok(()),
     };
-    Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint(
-        "Subscribe with a snapshot. Store the setting deployment_identity with each progress time, and pass it \
-         as the option DEPLOYMENT to resume.",
-    ))
+    Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message)
+        .with_hint("Subscribe with a snapshot and RESUME TOKEN, and resume with RESUME AFTER."))
 }
 
-/// Fails with 72000 if a subscriber of `relation` can hold other rows for the time `as_of` than this history has.
+/// Fails with 72000 if a subscriber of `plan` can hold other rows for the time `as_of` than this history has.
 pub fn check_resume_time(
-    relation: &RelationExpr,
+    plan: &SubscribePlan,
     is_table_projection: bool,
     as_of: Timestamp,
     lineage: &Lineage,
@@ -68,10 +67,10 @@ pub fn check_resume_time(
         let message = format!("timestamp {as_of} precedes an upgrade that can have changed the result of the query");
         return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a snapshot."));
     }
-    // The sequencer sends no progress row whose resume time is in a gap.
-    if let Some(last_cut) = lineage.find_cut_before_gap(as_of) {
+    // The sequencer sends no progress row whose resume time is in a gap, except at `UP TO`. The epoch of a token covers that.
+    if let Some(last_cut) = lineage.find_cut_before_gap(as_of).filter(|_| plan.resume_after.is_none()) {
         let message = format!("timestamp {as_of} is in an interval in which this deployment published nothing");
-        let hint = match is_temporal(relation, catalog) {
+        let hint = match is_temporal(&plan.relation, catalog) {
             true => "Subscribe with a snapshot.".to_owned(),
             false => format!(
                 "If it comes from a progress row, the data directories were rolled back: subscribe with a snapshot. \

@@ -11,14 +11,16 @@ use std::collections::VecDeque;
 use tidemark_repr::{RowBatch, Timestamp, planted};
 use tidemark_timeline::Lineage;
 
+use super::ResumeToken;
+
 /// Markers that follow no change are at least this far apart, so idle subscribers cost few system calls.
 const IDLE_PROGRESS_INTERVAL_MS: Timestamp = 20;
 
 /// A part of a subscription's output, which its envelope turns into at least one row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
-    /// All changes before the timestamp have been delivered.
-    Progress(Timestamp),
+    /// All changes before the timestamp have been delivered. The token is absent while the client has no position.
+    Progress(Timestamp, Option<ResumeToken>),
     /// The consolidated changes at the timestamp.
     Changes(Timestamp, RowBatch),
 }
@@ -27,7 +29,7 @@ impl Event {
     /// Returns the size of the changes.
     pub fn get_byte_size(&self) -> usize {
         match self {
-            Self::Progress(_) => 0,
+            Self::Progress(..) => 0,
             Self::Changes(_, changes) => changes.get_byte_size(),
         }
     }
@@ -54,13 +56,29 @@ pub struct Sequencer {
     as_of: Timestamp,
     up_to: Timestamp,
     is_started: bool,
+    /// Whether the client already has the rows of `as_of`.
+    is_resumed: bool,
 }
 
 impl Sequencer {
     /// Starts at the published time `as_of`. `up_to` is at least `as_of`.
     pub fn new(with_progress: bool, as_of: Timestamp, up_to: Option<Timestamp>) -> Self {
         let up_to = up_to.unwrap_or(Timestamp::MAX);
-        Self { with_progress, spans: VecDeque::new(), upper: as_of, progress: as_of, as_of, up_to, is_started: false }
+        Self {
+            with_progress,
+            spans: VecDeque::new(),
+            upper: as_of,
+            progress: as_of,
+            as_of,
+            up_to,
+            is_started: false,
+            is_resumed: false,
+        }
+    }
+
+    /// Makes the first marker a position, for a client that already has the rows of the `AS OF` time.
+    pub fn into_resumed(self) -> Self {
+        Self { is_resumed: true, ..self }
     }
 
     /// Adds the changes of the next timestamps.
@@ -122,7 +140,8 @@ impl Sequencer {
     pub fn deliver_events(&mut self, published: Timestamp, lineage: &Lineage, output: &mut VecDeque<Event>) {
         if !self.is_started {
             self.is_started = true;
-            output.extend(self.with_progress.then_some(Event::Progress(self.progress)));
+            let token = ResumeToken::new(self.as_of, lineage).filter(|_| self.is_resumed);
+            output.extend(self.with_progress.then_some(Event::Progress(self.progress, token)));
         }
         let limit = self.upper.min(published).min(self.up_to);
         let row_limit =
@@ -146,7 +165,12 @@ impl Sequencer {
             self.progress = marker;
             let is_resumable = lineage.find_cut_before_gap(marker - 1).is_none();
             if self.with_progress && (is_resumable || marker == self.up_to) {
-                output.push_back(Event::Progress(marker));
+                let mut token = ResumeToken::new(marker - 1, lineage);
+                if planted::is_active("token-of-start-epoch") {
+                    token = ResumeToken::new(self.as_of, lineage);
+                    token.iter_mut().for_each(|token| token.as_of = marker - 1);
+                }
+                output.push_back(Event::Progress(marker, token));
             }
         }
     }
@@ -164,7 +188,7 @@ mod tests {
     /// Returns the timestamp of `event`, and whether it is a marker.
     fn describe_event(event: &Event) -> (Timestamp, bool) {
         match *event {
-            Event::Progress(timestamp) => (timestamp, true),
+            Event::Progress(timestamp, _) => (timestamp, true),
             Event::Changes(timestamp, _) => (timestamp, false),
         }
     }

@@ -96,8 +96,10 @@ pub(crate) enum OptionValue {
 pub(crate) struct Subscribe {
     pub query: Query,
     pub upsert_key: Option<Vec<String>>,
-    pub with_snapshot: bool,
-    pub with_progress: bool,
+    pub with_snapshot: Option<bool>,
+    pub with_progress: Option<bool>,
+    pub with_resume_token: bool,
+    pub resume_after: Option<Expr>,
     pub deployment: Option<Expr>,
     pub as_of: Option<Expr>,
     pub up_to: Option<Expr>,

@@ -230,7 +230,20 @@ impl Binder<'_> {
         time.map(|time| self.bind_constant(time, clause, convert)).transpose()
     }
 
+    fn bind_text_option(&mut self, value: Option<&Expr>, option: &'static str) -> SqlResult<Option<ScalarExpr>> {
+        let convert = |binder: &mut Self, value| binder.coerce_argument(value, ScalarType::Text, option);
+        value.map(|value| self.bind_constant(value, option, convert)).transpose()
+    }
+
     fn bind_subscribe(&mut self, subscribe: &Subscribe) -> SqlResult<Described> {
+        let with_snapshot = subscribe.with_snapshot.unwrap_or(subscribe.resume_after.is_none());
+        let with_progress = subscribe.with_progress.unwrap_or(subscribe.with_resume_token);
+        if subscribe.resume_after.is_some() && (with_snapshot || subscribe.as_of.is_some()) {
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, "RESUME AFTER cannot be used with SNAPSHOT or AS OF"));
+        }
+        if subscribe.with_resume_token && !with_progress {
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, "RESUME TOKEN cannot be used with PROGRESS = false"));
+        }
         let (node, mut relation_columns) = self.bind_relation(&subscribe.query)?;
         if let Some(key) = &subscribe.upsert_key {
             relation_columns = move_key_first(relation_columns, key)?;
@@ -240,21 +253,22 @@ impl Binder<'_> {
         let relation = gate_maintained_subqueries(relation);
         check_maintainable(&relation, "SUBSCRIBE")?;
         let mut columns = vec![Column::new("mz_timestamp", ScalarType::Int8)];
-        columns.extend(subscribe.with_progress.then(|| Column::new("mz_progressed", ScalarType::Bool)));
+        columns.extend(with_progress.then(|| Column::new("mz_progressed", ScalarType::Bool)));
+        columns.extend(subscribe.with_resume_token.then(|| Column::new("mz_resume_token", ScalarType::Text)));
         columns.push(match subscribe.upsert_key {
             Some(_) => Column::new("mz_state", ScalarType::Text),
             None => Column::new("mz_diff", ScalarType::Int8),
         });
         columns.extend(to_result_columns(&relation_columns));
         refuse_object_names(&columns, "SUBSCRIBE")?;
-        let to_text = |binder: &mut Self, value| binder.coerce_argument(value, ScalarType::Text, "DEPLOYMENT");
-        let deployment = subscribe.deployment.as_ref().map(|name| self.bind_constant(name, "DEPLOYMENT", to_text));
         let plan = SubscribePlan {
             relation,
             upsert_key_count: subscribe.upsert_key.as_ref().map(Vec::len),
-            with_snapshot: subscribe.with_snapshot,
-            with_progress: subscribe.with_progress,
-            deployment: deployment.transpose()?,
+            with_snapshot,
+            with_progress,
+            with_resume_token: subscribe.with_resume_token,
+            resume_after: self.bind_text_option(subscribe.resume_after.as_ref(), "RESUME AFTER")?,
+            deployment: self.bind_text_option(subscribe.deployment.as_ref(), "DEPLOYMENT")?,
             as_of: self.bind_timestamp(subscribe.as_of.as_ref(), "AS OF")?,
             up_to: self.bind_timestamp(subscribe.up_to.as_ref(), "UP TO")?,
         };
@@ -274,6 +288,9 @@ impl Binder<'_> {
             | Plan::Update(UpdatePlan { selection: relation, .. })
             | Plan::Delete(DeletePlan { selection: relation, .. }) => build_select(relation),
             Plan::Subscribe(subscribe) if !is_timestamp => return Ok(ExplainPlan::Dataflow(subscribe.relation)),
+            Plan::Subscribe(SubscribePlan { resume_after: Some(_), .. }) => {
+                return Err(SqlError::unsupported("EXPLAIN TIMESTAMP with RESUME AFTER"));
+            }
             Plan::Subscribe(subscribe) => SelectPlan { as_of: subscribe.as_of, ..build_select(subscribe.relation) },
             _ => return Err(SqlError::unsupported("EXPLAIN of a statement other than a query, a write or SUBSCRIBE")),
         };

@@ -104,8 +104,10 @@ impl Parser<'_> {
         let mut subscribe = Subscribe {
             query,
             upsert_key: None,
-            with_snapshot: true,
-            with_progress: false,
+            with_snapshot: None,
+            with_progress: None,
+            with_resume_token: false,
+            resume_after: None,
             deployment: None,
             as_of: None,
             up_to: None,
@@ -133,10 +135,18 @@ impl Parser<'_> {
             subscribe.deployment = Some(self.parse_expression()?);
             return Ok(());
         }
+        if self.accept_all(&["resume", "after"]) {
+            self.accept("=");
+            subscribe.resume_after = Some(self.parse_expression()?);
+            return Ok(());
+        }
+        let prefix = if self.accept("resume") { "resume " } else { "" };
         let (name, value) = self.parse_option()?;
+        let name = format!("{prefix}{name}");
         match name.as_str() {
-            "snapshot" => subscribe.with_snapshot = value.to_bool(&name)?,
-            "progress" => subscribe.with_progress = value.to_bool(&name)?,
+            "snapshot" => subscribe.with_snapshot = Some(value.to_bool(&name)?),
+            "progress" => subscribe.with_progress = Some(value.to_bool(&name)?),
+            "resume token" => subscribe.with_resume_token = value.to_bool(&name)?,
             _ => return Err(SqlError::new(SqlState::SYNTAX_ERROR, format!("option \"{name}\" not recognized"))),
         }
         Ok(())

@@ -29,6 +29,15 @@ fn subscribe_puts_metadata_and_key_columns_first() {
 }
 
 #[test]
+fn resume_options_imply_progress_and_no_snapshot() {
+    let bound = Session::new().bind_statement("SUBSCRIBE notes WITH (RESUME TOKEN, RESUME AFTER = $1)");
+    assert_eq!(list_column_names(&bound)[..4], ["mz_timestamp", "mz_progressed", "mz_resume_token", "mz_diff"]);
+    assert_eq!(bound.parameter_types, [ScalarType::Text]);
+    let Plan::Subscribe(plan) = bound.plan else { panic!("not a subscription") };
+    assert_eq!((plan.with_snapshot, plan.with_progress), (false, true));
+}
+
+#[test]
 fn as_of_is_not_an_alias() {
     let session = Session::new();
     for text in [

@@ -14,6 +14,7 @@ mod power_loss;
 mod proxy;
 #[cfg(target_os = "linux")]
 mod recoverable_replicas;
+mod resume_tokens;
 mod retries;
 mod slow_links;
 mod unreadable_files;

@@ -2,6 +2,7 @@
 
 mod burst;
 mod exclusion;
+mod fork;
 mod identity;
 mod operations;
 mod partitions;
@@ -249,6 +250,7 @@ impl Injector<'_> {
             FaultKind::Burst => self.inject_burst().await?,
             FaultKind::Replacement => self.replace_node().await?,
             FaultKind::Restore => self.restore_backup().await?,
+            FaultKind::Fork => self.fork_deployment().await?,
             FaultKind::DuplicateProcess => self.duplicate_process(false).await?,
             FaultKind::DuplicateOfPausedProcess => self.duplicate_process(true).await?,
             FaultKind::ForeignDirectory => self.start_with_foreign_directory().await?,
