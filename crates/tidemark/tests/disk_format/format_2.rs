@@ -15,7 +15,7 @@ const HISTORY: [(&[&str], [&str; 2]); 3] = [
     (&["2|20", "3|31", "4|41", "5|69"], ["0|61", "1|100"]),
 ];
 
-async fn check_history(cluster: &TestCluster) {
+pub async fn check_history(cluster: &TestCluster) {
     let client = cluster.connect(0).await;
     let times = query_rows(&client, "SELECT time FROM past.marks ORDER BY step").await;
     assert_eq!(times.len(), HISTORY.len());

@@ -5,6 +5,7 @@ mod definitions;
 mod durability;
 mod format_1;
 mod format_2;
+mod format_2_extended;
 mod permissions;
 mod recovery;
 mod restore;
