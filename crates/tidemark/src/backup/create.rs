@@ -18,6 +18,7 @@ use tidemark_repr::{Key, PartitionId, RowBatch, RowBatchBuilder, SqlError, SqlSt
 use tidemark_store::{KeyRange, ScanOrder, Selection};
 
 use super::format::{self, CATALOG_FILE, FileSummary, Manifest, RecordWriter};
+use super::history::{MissingHistory, copy_archives};
 use crate::deployment::TargetOptions;
 use crate::files;
 
@@ -28,7 +29,7 @@ const RECORD_BYTES: usize = 1 << 20;
 /// The first page size for a partition that exceeds `--max-read-bytes`. It is halved until a page fits.
 const MAX_PAGE_ROW_COUNT: usize = 1 << 20;
 
-/// A backup starts again if a table is dropped before it is copied. Without that table it would be no state that ever existed.
+/// A backup starts again if a table or a history is dropped before it is copied. Without that it would be no state that ever existed.
 const MAX_ATTEMPTS: usize = 10;
 
 /// The options of `tidemark backup`.
@@ -43,6 +44,9 @@ pub struct BackupOptions {
     /// The longest wait for one read.
     #[arg(long, default_value = "5min", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// Succeed although a view that lags or has stopped lacks retained history. The manifest lists what is missing.
+    #[arg(long)]
+    allow_missing_history: bool,
     #[command(flatten)]
     target: TargetOptions,
 }
@@ -109,7 +113,9 @@ async fn copy_snapshot(
     drop(copies);
     snapshot.hold.release();
     let client = HistoryClient::new(node.into());
-    super::history::copy_archives(&client, &snapshot.catalog, snapshot.timestamp, directory).await?;
+    manifest.missing_history =
+        copy_archives(&client, &snapshot.catalog, snapshot.timestamp, directory, options.allow_missing_history).await?;
+    manifest.missing_history.iter().for_each(MissingHistory::print_warning);
     manifest.add_other_files(directory)?;
     manifest.save(directory)?;
     Ok(manifest)

@@ -15,6 +15,7 @@ use tidemark_catalog::{Catalog, Item};
 use tidemark_repr::{PartitionId, Timestamp};
 use tidemark_runtime::fs::File;
 
+use super::history::MissingHistory;
 use crate::files;
 
 /// All versions have one layout. Version 2 adds datums and plans, and version 3 plans and fields of the catalog. A reader
@@ -72,6 +73,9 @@ pub struct Manifest {
     /// The times of the deployment's upgrades to another results version.
     #[serde(default)]
     pub upgrades: Vec<Timestamp>,
+    /// The retained history that `--allow-missing-history` has omitted.
+    #[serde(default)]
+    pub missing_history: Vec<MissingHistory>,
     /// Every other file of the backup, by name.
     pub files: BTreeMap<String, FileSummary>,
 }
@@ -79,7 +83,14 @@ pub struct Manifest {
 impl Manifest {
     /// Describes a backup without files.
     pub fn new(timestamp: Timestamp, upgrades: Vec<Timestamp>) -> Self {
-        Self { format_version: FORMAT_VERSION, timestamp, row_count: 0, upgrades, files: BTreeMap::new() }
+        Self {
+            format_version: FORMAT_VERSION,
+            timestamp,
+            row_count: 0,
+            upgrades,
+            missing_history: Vec::new(),
+            files: BTreeMap::new(),
+        }
     }
 
     /// Lists the files of `directory` that are not listed yet.

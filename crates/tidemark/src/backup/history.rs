@@ -6,11 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use serde::{Deserialize, Serialize};
 use tidemark_catalog::Catalog;
 use tidemark_client::{HistoryClient, HistorySource};
 use tidemark_dataplane::{ArchiveCopier, HistoryDirectory, HistoryFile, upload_file};
 use tidemark_protocol::replica::Refusal;
-use tidemark_repr::{PartitionId, Timestamp};
+use tidemark_repr::{PartitionId, SqlError, SqlState, Timestamp};
 use tidemark_timeline::Backoff;
 
 use super::format::Manifest;
@@ -18,16 +19,36 @@ use super::format::Manifest;
 /// The attempts without progress take about 25 s in all, in which a view is rebuilt or a worker is declared down.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(20));
 
-/// Copies every archive of `catalog` through `timestamp` into `directory`.
+/// The retained times of a view that a backup lacks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MissingHistory {
+    /// The qualified name of the view.
+    relation: String,
+    /// All times from this one through the timestamp of the backup are missing.
+    first_timestamp: Timestamp,
+}
+
+impl MissingHistory {
+    /// Names the missing times on the standard error.
+    pub fn print_warning(&self) {
+        let Self { relation, first_timestamp } = self;
+        let message =
+            format_args!("the backup lacks the retained history of {relation} from timestamp {first_timestamp} on");
+        crate::print_message("warning", message);
+    }
+}
+
+/// Copies every archive of `catalog` through `timestamp` into `directory`. Returns what views have not computed yet, which
+/// is an error unless `allows_missing_history`. It fails with 42P01 if DDL discards a history before it is copied.
 pub(super) async fn copy_archives(
     client: &HistoryClient,
     catalog: &Catalog,
     timestamp: Timestamp,
     directory: &Path,
-) -> anyhow::Result<()> {
+    allows_missing_history: bool,
+) -> anyhow::Result<Vec<MissingHistory>> {
     let files = HistoryDirectory::open(directory.into(), true, u64::MAX)?;
-    // The views of a cluster that is down must not delay the backup one after another.
-    let mut waits_for_views = true;
+    let mut missing_history = Vec::new();
     for item in catalog.list_collections() {
         for archive in item.list_archives() {
             let mut copier = ArchiveCopier::new_for_backup(client.clone(), files.clone(), archive);
@@ -35,33 +56,28 @@ pub(super) async fn copy_archives(
                 let metadata = client.get_cluster().get_metadata();
                 metadata.catalog.get_item(item.id).is_none_or(|current| current.get_retain_history_ms() == 0)
             };
-            let waits_for_replica = waits_for_views || item.as_table().is_some();
+            // The views of a cluster that is down must not delay the backup one after another.
+            let waits_for_replica = missing_history.is_empty() || item.as_table().is_some();
             let is_complete = copy_archive(&mut copier, timestamp, waits_for_replica, is_discarded).await;
             if !matches!(is_complete, Ok(true)) && is_discarded() {
-                let upper = copier.get_upper();
-                crate::print_message(
-                    "warning",
-                    format_args!(
-                        "the history of {} was dropped during the backup; it is included below timestamp {upper}",
-                        item.name
-                    ),
-                );
-                continue;
+                let message = format!("the history of {} was dropped during the backup", item.name);
+                return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message).into());
             }
             if !is_complete.with_context(|| format!("cannot copy the history of {}", item.name))? {
-                // A view that lags or has failed must not prevent a backup of the tables.
                 ensure!(item.as_table().is_none(), "no replica serves the history of {}", item.name);
-                waits_for_views = false;
-                let upper = copier.get_upper();
-                crate::print_message(
-                    "warning",
-                    format_args!("{} lags or has stopped; its history is included below timestamp {upper}", item.name),
+                let (relation, first_timestamp) =
+                    (item.name.to_string(), copier.get_upper().max(copier.get_required_since()));
+                ensure!(
+                    allows_missing_history,
+                    "{relation} lags or has stopped, so the backup would lack its retained history from timestamp \
+                     {first_timestamp} on; retry once the view is current, or pass --allow-missing-history"
                 );
+                missing_history.push(MissingHistory { relation, first_timestamp });
             }
         }
     }
     files.delete_obsolete_files().await;
-    Ok(())
+    Ok(missing_history)
 }
 
 /// Returns whether the copy has reached `timestamp`. It makes no further attempt once the archive `is_discarded`.

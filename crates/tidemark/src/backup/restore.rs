@@ -53,8 +53,11 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
     let directory = &options.directory;
     let (manifest, mut catalog) = verify_backup(directory)?;
     let Manifest { row_count, timestamp, .. } = manifest;
+    manifest.missing_history.iter().for_each(history::MissingHistory::print_warning);
     if options.verify_only {
-        println!("The backup is intact: {row_count} rows at timestamp {timestamp}");
+        let state =
+            if manifest.missing_history.is_empty() { "is intact" } else { "is readable, but lacks retained history" };
+        println!("The backup {state}: {row_count} rows at timestamp {timestamp}");
         return Ok(());
     }
     catalog.apply_all(&tidemark_sql::list_upgrade_operations(&catalog), timestamp)?;
@@ -86,7 +89,7 @@ impl Restorer<'_> {
         control.execute_ddl(vec![start]).await.context("cannot create the schemas and roles")?;
         let (tables, others): (Vec<_>, _) =
             self.source.list_items().map(Arc::as_ref).partition(|item| item.as_table().is_some());
-        // An archive of the load would take the quota from the restored history.
+        // An archive of the load would take space for times that are never readable.
         let unretained_tables = Vec::from_iter(tables.iter().copied().map(copy_without_retention));
         self.add_items(unretained_tables.iter().collect()).await.context("cannot create the tables")?;
         self.load_tables().await?;

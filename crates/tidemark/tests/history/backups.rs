@@ -20,7 +20,7 @@ pub async fn restart_without_directories(cluster: &TestCluster, name: &str, dire
     wait_until(async || (cluster.get_node(name).pid != node.pid).then_some(()).ok_or("not restarted".into())).await;
 }
 
-async fn wait_for_status(client: &Client, node: &str, expected: &str) {
+pub async fn wait_for_status(client: &Client, node: &str, expected: &str) {
     wait_until_true(client, &format!("SELECT status = '{expected}' FROM tidemark.nodes WHERE name = '{node}'")).await;
 }
 
@@ -190,4 +190,40 @@ async fn a_gap_in_an_archive_that_began_during_an_outage_needs_no_third_worker()
     assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
     drop(cluster);
     assert_restored(directory.path(), &reads).await;
+}
+
+#[tokio::test]
+async fn a_backup_without_the_history_of_a_stopped_view_needs_a_flag_and_says_so() {
+    let (cluster, client) = start_cluster(1, &[]).await;
+    let schema = "CREATE TABLE notes (id int PRIMARY KEY);
+        CREATE MATERIALIZED VIEW total WITH (RETAIN HISTORY FOR '1h') AS SELECT count(*) FROM notes";
+    query_rows(&client, schema).await;
+    let mut reads = RecordedReads::new(&["SELECT * FROM total"]);
+    wait_until_archived(&client, "total", reads.record_results(&client).await, 1).await;
+    cluster.get_node("compute-0").send_signal(libc::SIGSTOP);
+    wait_for_status(&client, "compute-0", "down").await;
+    query_rows(&client, "INSERT INTO notes VALUES (1)").await;
+    let [refused_path, path] =
+        ["refused", "allowed"].map(|name| cluster.get_directory().join(name).display().to_string());
+    let (refusal, backup) = std::thread::scope(|scope| {
+        let refusal = scope.spawn(|| cluster.run_tool(&["backup", &refused_path]));
+        let backup = cluster.run_tool(&["backup", &path, "--allow-missing-history"]);
+        (refusal.join().unwrap(), backup)
+    });
+    let has_text = |bytes: &[u8], text: &str| String::from_utf8_lossy(bytes).contains(text);
+    assert!(!refusal.status.success() && has_text(&refusal.stderr, "--allow-missing-history"), "{refusal:?}");
+    assert!(!cluster.run_tool(&["restore", &refused_path, "--verify-only"]).status.success());
+
+    let upper = query_integer(&client, "SELECT upper FROM tidemark.archives").await;
+    let warning = format!("lacks the retained history of public.total from timestamp {upper} on");
+    let (target, client) = start_cluster(1, &[]).await;
+    for output in [backup, target.run_tool(&["restore", &path, "--verify-only"]), target.run_tool(&["restore", &path])]
+    {
+        assert!(
+            output.status.success() && has_text(&output.stderr, &warning) && !has_text(&output.stdout, "intact"),
+            "{output:?}"
+        );
+    }
+    reads.assert_retained(&client).await;
+    assert_eq!(query_integer(&client, "SELECT * FROM total").await, 1);
 }
