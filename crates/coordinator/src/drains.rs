@@ -1,11 +1,14 @@
-//! Refuses a drain that no worker can take, because a drain cannot be cancelled.
+//! Refuses a drain that no worker can take, because a drain cannot be cancelled, and ends one whose history is lost.
 
 use std::collections::BTreeSet;
 
-use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeDescriptor, Role};
+use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
+use crate::metadata_draft::ChangeRequest;
+use crate::node_monitor::NodeMonitor;
 use crate::placement::is_eligible;
+use crate::state::State;
 use crate::view_placement::ClusterWorkers;
 
 /// Fails if the workers that are up could not take the replicas of `node`, besides those of earlier drains.
@@ -27,6 +30,42 @@ pub(crate) fn check_drain(metadata: &Metadata, node: &NodeDescriptor) -> SqlResu
     let message =
         format!("cannot drain node \"{name}\": no other {role} worker can take {blocked}; add or start one first");
     Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))
+}
+
+/// Returns the changes that remove `node` from the logs that it is leaving. Their replicas then wait for none of its history.
+pub(crate) fn discard_history(metadata: &Metadata, node: &NodeDescriptor) -> SqlResult<Vec<MetadataChange>> {
+    if node.status != NodeStatus::Down {
+        let message = format!("node \"{}\" is up, so its history is copied and not discarded", node.name);
+        return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+    }
+    let logs = metadata.logs.iter().filter(|(_, log)| log.retiring.contains(&node.id));
+    let changes = logs.map(|(id, log)| {
+        let retiring = log.retiring.iter().copied().filter(|member| *member != node.id).collect();
+        MetadataChange::SetLog(*id, LogDescriptor { retiring, ..log.clone() })
+    });
+    Ok(changes.collect())
+}
+
+/// Fails if `request` discards the history of a node that a log still needs for its entries.
+pub(crate) fn check_successors(
+    request: &ChangeRequest,
+    metadata: &Metadata,
+    state: &State,
+    monitor: &NodeMonitor,
+) -> SqlResult<()> {
+    let ChangeRequest::DiscardHistory(name) = request else { return Ok(()) };
+    let node = metadata.find_node(name).map(|node| node.id);
+    for (&id, log) in metadata.logs.iter().filter(|(_, log)| log.list_members().any(|member| Some(member) == node)) {
+        let is_retiring = node.is_some_and(|node| log.retiring.contains(&node));
+        if !(is_retiring
+            && monitor.is_membership_confirmed(id, log)
+            && monitor.are_replicas_recoverable(state, id, log))
+        {
+            let message = format!("no other worker has taken over the rows of log {id} from node \"{name}\"");
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
+    }
+    Ok(())
 }
 
 /// Describes a log that would have more draining members than spare workers, with `node` as one or the other.

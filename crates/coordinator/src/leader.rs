@@ -265,6 +265,9 @@ impl Leader {
                     continue;
                 }
                 let admission = self.admission.admit_operations(&draft.get_metadata().catalog, operations);
+                let admission = admission.and_then(|()| {
+                    crate::drains::check_successors(&request, draft.get_metadata(), state, &self.monitor)
+                });
                 command.results.push((request_id.nonce, admission.and_then(|()| draft.handle_request(request))));
             }
         }

@@ -10,7 +10,7 @@ use tidemark_protocol::control::Registration;
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_timeline::LostCuts;
 
-use crate::drains::check_drain;
+use crate::drains::{check_drain, discard_history};
 
 /// Lower identifiers are reserved for coordinators.
 const FIRST_ASSIGNED_NODE_ID: u32 = 16;
@@ -23,6 +23,7 @@ pub(crate) enum ChangeRequest {
     Register(Registration),
     ExecuteDdl(Vec<CatalogOp>),
     Drain(String),
+    DiscardHistory(String),
     RecordLostCut { name: String, seen: Timestamp },
 }
 
@@ -77,6 +78,9 @@ impl MetadataDraft {
                 tracing::error!(node = name, "an ingest worker has stopped because {}", LostCuts { seen });
                 let node = NodeDescriptor { lost_cut: Some(seen), ..self.require_node(&name)?.clone() };
                 self.try_push_change(MetadataChange::SetNode(node))
+            }
+            ChangeRequest::DiscardHistory(name) => {
+                discard_history(&self.metadata, self.require_node(&name)?).map(|changes| self.push_changes(changes))
             }
             ChangeRequest::Drain(name) => {
                 let node = self.require_node(&name)?;

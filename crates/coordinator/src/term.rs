@@ -305,6 +305,9 @@ impl LeaderTerm {
                 self.plan_changed_views(&operations, request_id.deadline).await;
                 self.change_metadata(request_id, ChangeRequest::ExecuteDdl(operations)).await
             }
+            ControlRequest::DiscardHistory { request_id, name } => {
+                self.change_metadata(request_id, ChangeRequest::DiscardHistory(name)).await
+            }
             ControlRequest::Drain { request_id, name } => {
                 self.change_metadata(request_id, ChangeRequest::Drain(name)).await
             }

@@ -250,6 +250,13 @@ pub enum ControlRequest {
     FetchViewStatistics,
     /// Asks the leader to dial this node address.
     ProbeAddress(String),
+    /// Removes a drained ingest worker that is down from its logs, although it may alone have retained history.
+    DiscardHistory {
+        /// Identifies the request among its retries.
+        request_id: RequestId,
+        /// The node's name.
+        name: String,
+    },
 }
 
 /// The answer to a [`ControlRequest`].

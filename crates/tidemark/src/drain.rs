@@ -1,13 +1,18 @@
 //! `tidemark drain`.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Context;
 use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
-use tidemark_repr::NodeId;
+use tidemark_client::ControlClient;
+use tidemark_repr::{NodeId, SqlError};
 use tidemark_timeline::FrontierSummary;
 
 use crate::deployment::TargetOptions;
+
+/// The other replicas get this long to complete their history before each request to discard it.
+const DISCARD_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The options of `tidemark drain`.
 #[derive(clap::Args)]
@@ -17,27 +22,45 @@ pub struct DrainOptions {
     /// How long to wait for the node to become empty. Draining continues afterwards.
     #[arg(long, default_value = "10min", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    /// For an ingest worker that is down for good: give up the retained history that only it has. No row of a table is
+    /// discarded.
+    #[arg(long)]
+    discard_history: bool,
     #[command(flatten)]
     target: TargetOptions,
 }
 
 /// Marks the node as draining and waits until it holds no replica.
-pub async fn drain_node(DrainOptions { node: name, timeout, target }: DrainOptions) -> anyhow::Result<()> {
+pub async fn drain_node(
+    DrainOptions { node: name, timeout, discard_history, target }: DrainOptions,
+) -> anyhow::Result<()> {
     let (_, control) = target.connect().await?;
     control.drain_node(&name).await?;
     let count_replicas =
         |metadata: &Metadata| metadata.find_node(&name).map_or(0, |node| metadata.count_replicas(node.id));
     println!("draining {name}: {} replicas to move", count_replicas(&control.get_metadata()));
     let mut metadata = control.watch_metadata();
-    let is_empty = metadata.wait_for(|metadata| count_replicas(metadata) == 0);
-    tokio::time::timeout(timeout, is_empty).await.with_context(|| {
+    let mut refusal = None;
+    let result = tokio::select! {
+        result = tokio::time::timeout(timeout, metadata.wait_for(|metadata| count_replicas(metadata) == 0)) => result,
+        never = request_discards(&control, &name, &mut refusal), if discard_history => match never {},
+    };
+    result.with_context(|| {
         let metadata = control.get_metadata();
-        let (replica_count, reason) =
-            (count_replicas(&metadata), describe_wait(&metadata, &control.get_summary(), &name));
-        format!("{name} still holds {replica_count} replicas after {timeout:?}; {reason}")
+        let reason = refusal
+            .map_or_else(|| describe_wait(&metadata, &control.get_summary(), &name), |error| error.message.to_string());
+        format!("{name} still holds {} replicas after {timeout:?}; {reason}", count_replicas(&metadata))
     })??;
     println!("{name} is empty; it leaves the deployment once it is stopped");
     Ok(())
+}
+
+/// Asks the coordinators again and again to discard the history of the node `name`, and keeps their last `refusal`.
+async fn request_discards(control: &ControlClient, name: &str, refusal: &mut Option<SqlError>) -> Infallible {
+    loop {
+        tokio::time::sleep(DISCARD_INTERVAL).await;
+        *refusal = control.discard_history(name).await.err();
+    }
 }
 
 /// Returns why the node `name` still has replicas.
@@ -51,7 +74,9 @@ fn describe_wait(metadata: &Metadata, summary: &FrontierSummary, name: &str) -> 
 
 fn describe_log_wait(metadata: &Metadata, drained: NodeId) -> Option<String> {
     let (id, _) = metadata.logs.iter().find(|(_, log)| log.retiring.contains(&drained))?;
-    Some(format!("log {id} or its history is still being copied; see `tidemark logs` and /readyz of its workers"))
+    let is_down = metadata.get_node(drained)?.status == NodeStatus::Down;
+    let hint = if is_down { ". If the node is lost for good, pass --discard-history" } else { "" };
+    Some(format!("log {id} or its history is still being copied; see `tidemark logs` and /readyz of its workers{hint}"))
 }
 
 fn describe_view_wait(metadata: &Metadata, summary: &FrontierSummary, drained: NodeId) -> Option<String> {

@@ -287,6 +287,11 @@ impl ControlClient {
         self.change_metadata(|request_id| ControlRequest::Drain { request_id, name: name.into() }).await
     }
 
+    /// See [`ControlRequest::DiscardHistory`].
+    pub async fn discard_history(&self, name: &str) -> SqlResult<Timestamp> {
+        self.change_metadata(|request_id| ControlRequest::DiscardHistory { request_id, name: name.into() }).await
+    }
+
     /// Makes all later cuts greater than `timestamp`, and returns the timestamp of a published one.
     pub async fn advance_timeline(&self, timestamp: Timestamp) -> SqlResult<Timestamp> {
         self.change_metadata(|_| ControlRequest::AdvanceTimeline(timestamp)).await

@@ -105,3 +105,54 @@ async fn an_archived_time_is_readable_while_a_split_generation_remains() {
     });
     assert_eq!(BTreeSet::from_iter(changes), expected.collect());
 }
+
+#[tokio::test]
+async fn a_drain_discards_the_history_of_a_dead_sole_replica_only_on_request() {
+    let (cluster, client) = start_cluster(2, &["--set=coordinator.log-replicas=1"]).await;
+    let schema = "CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (1);
+        CREATE MATERIALIZED VIEW total WITH (RETAIN HISTORY FOR '1h') AS SELECT count(*) FROM notes";
+    query_rows(&client, schema).await;
+    wait_until_archived(&client, "total", query_integer(&client, "SELECT mz_now() FROM total").await, 1).await;
+    let retiring_worker = query_rows(&client, "SELECT node FROM tidemark.archives").await.remove(0);
+    let successor = if retiring_worker == "ingest-0" { "ingest-1" } else { "ingest-0" };
+    let history_directory = cluster.get_node(successor).data_dir.join("history");
+    std::fs::remove_dir(&history_directory).unwrap();
+    // A running view would give the successor an archive without a gap.
+    cluster.get_node("compute-0").send_signal(libc::SIGSTOP);
+    let assert_drain_waits = |flags: &[&str], expected: &str| {
+        let output = cluster.run_tool(&[&["drain", &retiring_worker], flags].concat());
+        assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+    };
+    assert_drain_waits(&["--timeout=5s", "--discard-history"], "still holds");
+    wait_until(async || {
+        let listing = String::from_utf8(cluster.run_tool(&["logs"]).stdout).unwrap();
+        let has_vote =
+            |line: &str| line.contains(&retiring_worker) && (line.contains("leader") || line.contains("follower"));
+        (!listing.lines().any(has_vote)).then_some(()).ok_or(listing)
+    })
+    .await;
+    cluster.get_node(&retiring_worker).send_signal(libc::SIGSTOP);
+    std::fs::create_dir(&history_directory).unwrap();
+    backups::wait_for_status(&client, &retiring_worker, "down").await;
+    query_rows(&client, "INSERT INTO notes VALUES (2)").await;
+    assert_drain_waits(&["--timeout=3s"], "--discard-history");
+    let output = cluster.run_tool(&["drain", &retiring_worker, "--discard-history", "--timeout=60s"]);
+    assert!(output.status.success(), "{output:?}");
+    cluster.get_node("compute-0").send_signal(libc::SIGCONT);
+    wait_until_ready(&cluster, successor).await;
+    assert_eq!(query_integer(&client, "SELECT * FROM total").await, 2);
+}
+
+#[tokio::test]
+async fn discarding_history_does_not_discard_the_only_replica_of_a_log() {
+    let (cluster, client) = start_cluster(2, &["--set=coordinator.log-replicas=1"]).await;
+    query_rows(&client, "CREATE TABLE notes (id int PRIMARY KEY); INSERT INTO notes VALUES (1)").await;
+    let worker = query_rows(&client, "SELECT node FROM tidemark.placements WHERE name = 'notes'").await.remove(0);
+    cluster.get_node(&worker).send_signal(libc::SIGSTOP);
+    backups::wait_for_status(&client, &worker, "down").await;
+    let output = cluster.run_tool(&["drain", &worker, "--discard-history", "--timeout=5s"]);
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("still holds"), "{output:?}");
+    cluster.get_node(&worker).send_signal(libc::SIGCONT);
+    assert!(cluster.run_tool(&["drain", &worker]).status.success());
+    assert_eq!(query_integer(&client, "SELECT id FROM notes").await, 1);
+}
