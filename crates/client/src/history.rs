@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_protocol::history::{
-    Extent, HistoryOperation, HistoryReply, HistoryRequest, HistoryResponse, HistorySpan,
+    ErrorInterval, Extent, HistoryOperation, HistoryReply, HistoryRequest, HistoryResponse, HistorySpan,
 };
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{LogId, NodeId, PartitionId, SqlError, Timestamp, UpdateBatch};
@@ -128,6 +128,18 @@ impl HistoryClient {
     pub async fn fetch_compared_upper(&self, source: HistorySource) -> Result<Option<Timestamp>, Refusal> {
         match self.call_source(source, HistoryOperation::GetComparedUpper).await? {
             HistoryReply::ComparedUpper(upper) => Ok(upper),
+            _ => Err(build_mismatch_error()),
+        }
+    }
+
+    /// See [`HistoryOperation::ListErrorIntervals`].
+    pub async fn fetch_error_intervals(
+        &self,
+        source: HistorySource,
+        times: Range<Timestamp>,
+    ) -> Result<Vec<ErrorInterval>, Refusal> {
+        match self.call_source(source, HistoryOperation::ListErrorIntervals(times)).await? {
+            HistoryReply::ErrorIntervals(intervals) => Ok(intervals),
             _ => Err(build_mismatch_error()),
         }
     }

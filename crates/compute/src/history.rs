@@ -1,19 +1,25 @@
-//! Restores the history that a rebuilt view owes to its holds.
+//! Restores the history that the holds on a view need, after a rebuild or the loss of a file.
 //!
 //! A second, temporary dataflow [replays](crate::replay) the inputs from the view's since to the snapshot of the
 //! live one. Dataflows are deterministic, so its updates are exactly those that the lost replica
 //! emitted, and they lead to the live dataflow's snapshot. Until they are stored, requests for
 //! older times wait instead of failing, and the times that they wait for go first. `RETAIN HISTORY` needs only the
 //! changes that its archive lacks.
+//!
+//! # Invariant
+//!
+//! A restoration ends only when each held time has its rows or a stored error, or an input has refused it as compacted.
+//! Every other failure is retried for as long as the time is held.
 
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidemark_client::StreamError;
 use tidemark_dataplane::HostedPartition;
-use tidemark_repr::Timestamp;
+use tidemark_protocol::history::ErrorInterval;
+use tidemark_repr::{SqlError, Timestamp};
 use tidemark_timeline::{Backoff, Compaction};
-use tokio::time::Instant;
 
 use crate::replay::{Interruption, Replay};
 use crate::replay_plan::{Attempt, ReplayPlan};
@@ -37,24 +43,17 @@ const STALL_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(1), Duration::fr
 /// The delays after an input or the disk has failed.
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(8));
 
-/// After this long with such failures their times are given up, because the archive cannot advance meanwhile.
-const FAILURE_TIMEOUT: Duration = Duration::from_secs(600);
-
-/// While the view exceeds a limit, each change of an input gets a snapshot until those have taken this long in total.
-/// The plan then searches for the end of the failure, because the archive cannot advance meanwhile.
-const MAX_PROBE_DURATION: Duration = Duration::from_secs(60);
-
 /// Extends `partition`, whose snapshot is at `as_of`, back to the view's since as far as the inputs
 /// allow. It does not keep the partition registered.
-pub(crate) async fn restore_history(view: Arc<View>, partition: Weak<HostedPartition>, as_of: Timestamp) {
+pub(crate) async fn restore_history(view: &View, partition: &Weak<HostedPartition>, as_of: Timestamp) {
     let mut compaction_watch = view.worker.control.watch_compaction();
     // Before the first command every time is 0, and the holds are unknown.
     let _ = compaction_watch.wait_for(|compaction| compaction.get_index_since() > 0).await;
     let set_restoring =
         |is_restoring| partition.upgrade().inspect(|partition| partition.set_restoring_history(is_restoring));
-    let is_required = |compaction: &Compaction| is_history_required(&view, compaction, as_of);
+    let is_required = |compaction: &Compaction| is_history_required(view, compaction, as_of);
     let has_expired = |compaction: &Compaction| compaction.get_partition_since(view.get_partition_id()) >= as_of;
-    let mut restoration = Restoration::new(&view, &partition, as_of);
+    let mut restoration = Restoration::new(view, partition, as_of);
     loop {
         if !is_required(&view.worker.control.get_compaction()) {
             set_restoring(false);
@@ -76,6 +75,19 @@ pub(crate) async fn restore_history(view: Arc<View>, partition: Weak<HostedParti
     set_restoring(false);
 }
 
+/// Replays the held times of `partition` whenever one of its files is damaged. Runs until it is dropped.
+pub(crate) async fn repair_damaged_files(view: &View, partition: &Weak<HostedPartition>) {
+    let replay_through = |last_timestamp: Timestamp| {
+        tracing::warn!(view = %view.item.name, last_timestamp, "replaying the history of the view after the loss of a file");
+        let memory_since = partition.upgrade().map_or(0, |partition| partition.get_store().get_since());
+        let mut restoration = Restoration::new(view, partition, last_timestamp.max(memory_since));
+        Box::pin(async move { restoration.replay_pending_changes().await })
+    };
+    loop {
+        view.worker.host.repair_next_damage(view.get_partition_id(), replay_through).await;
+    }
+}
+
 /// The history that every collection keeps by default is promised to nobody, and is not replayed.
 fn is_history_required(view: &View, compaction: &Compaction, as_of: Timestamp) -> bool {
     !view.get_partition_id().is_copy()
@@ -90,8 +102,10 @@ struct Restoration<'a> {
     as_of: Timestamp,
     plan: ReplayPlan,
     retries: Retries,
-    /// The duration of the attempts that ended with [`Interruption::IntervalFailed`].
-    probe_duration: Duration,
+    /// The times of the last stored error, which the next failure may extend.
+    error_times: Range<Timestamp>,
+    /// Whether a step has failed right after its snapshot, whose rows no earlier change may lead to.
+    stores_all_snapshots: bool,
 }
 
 /// What has failed since an attempt last stored changes.
@@ -99,16 +113,10 @@ struct Retries {
     compacted_count: u64,
     stall_timeout: Backoff,
     failure_backoff: Backoff,
-    first_failed_at: Option<Instant>,
 }
 
 impl Retries {
-    const NONE: Self = Self {
-        compacted_count: 0,
-        stall_timeout: STALL_TIMEOUT,
-        failure_backoff: FAILURE_BACKOFF,
-        first_failed_at: None,
-    };
+    const NONE: Self = Self { compacted_count: 0, stall_timeout: STALL_TIMEOUT, failure_backoff: FAILURE_BACKOFF };
 }
 
 impl<'a> Restoration<'a> {
@@ -119,7 +127,8 @@ impl<'a> Restoration<'a> {
             as_of,
             plan: ReplayPlan::new(as_of),
             retries: Retries::NONE,
-            probe_duration: Duration::ZERO,
+            error_times: 0..0,
+            stores_all_snapshots: false,
         }
     }
 
@@ -132,7 +141,6 @@ impl<'a> Restoration<'a> {
             let has_expired =
                 |compaction: &Arc<Compaction>| compaction.get_partition_since(view.get_partition_id()) >= attempt.last;
             let replay = Replay::new(view, self.partition, self.as_of, &mut self.plan, attempt);
-            let started_at = Instant::now();
             let (cursor, result) = tokio::select! {
                 biased;
                 outcome = replay.run_attempt(self.retries.stall_timeout.get_delay()) => outcome,
@@ -141,11 +149,14 @@ impl<'a> Restoration<'a> {
             if cursor > attempt.since && !matches!(result, Err(Interruption::WriteFailed(_))) {
                 self.retries = Retries::NONE;
             }
-            if matches!(result, Err(Interruption::IntervalFailed { .. })) {
-                self.probe_duration += started_at.elapsed();
-            }
             if let Err(interruption) = result {
-                preferred_since = self.handle_interruption(attempt, cursor, interruption).await;
+                match self.handle_interruption(attempt, cursor, interruption).await {
+                    Ok(since) => preferred_since = since,
+                    Err(error) => {
+                        tracing::warn!(view = %view.item.name, %error, "cannot restore the history of the view; retrying");
+                        tokio::time::sleep(self.retries.failure_backoff.record_failure()).await;
+                    }
+                }
             }
         }
     }
@@ -158,7 +169,8 @@ impl<'a> Restoration<'a> {
         let mut starts = starts.filter(|since| *since >= required_since);
         let attempt = starts.find_map(|since| self.plan.find_attempt(since))?;
         let margin_ms = RETRY_MARGIN_MS * self.retries.compacted_count.saturating_sub(MAX_EXACT_RETRY_COUNT);
-        Some(Attempt { since: (attempt.since + margin_ms).min(attempt.last - 1), ..attempt })
+        let needs_snapshot = attempt.needs_snapshot || self.stores_all_snapshots;
+        Some(Attempt { since: (attempt.since + margin_ms).min(attempt.last - 1), needs_snapshot, ..attempt })
     }
 
     /// Handles the end of `attempt` after the time `cursor`. Returns where the next one should start.
@@ -167,49 +179,53 @@ impl<'a> Restoration<'a> {
         attempt: Attempt,
         cursor: Timestamp,
         interruption: Interruption,
-    ) -> Option<Timestamp> {
-        let name = &self.view.item.name;
+    ) -> anyhow::Result<Option<Timestamp>> {
         match interruption {
-            Interruption::Preempted(since) => return Some(since),
+            Interruption::Preempted(since) => return Ok(Some(since)),
             Interruption::Stalled => drop(self.retries.stall_timeout.record_failure()),
-            Interruption::Input(StreamError::Compacted { timestamp, since, .. })
+            Interruption::Input(StreamError::Compacted { collection, timestamp, since })
                 if timestamp.max(cursor) < since.min(attempt.last) =>
             {
                 // A stream waits for workers that are down only while its own time is held. They may have the later ones.
                 if timestamp >= self.view.get_required_since() {
-                    self.plan.record_loss(timestamp.max(cursor), since.min(attempt.last));
+                    let (host, times) = (&self.view.worker.host, timestamp.max(cursor)..since.min(attempt.last));
+                    host.inherit_error_intervals(self.view.get_partition_id(), collection, times.clone()).await?;
+                    self.plan.record_loss(times.start, times.end);
                 }
                 self.retries.compacted_count += 1;
                 tokio::time::sleep(COMPACTED_RETRY_DELAY).await;
             }
-            Interruption::Input(error) => self.handle_failure(attempt, &error.to_string()).await,
-            Interruption::WriteFailed(error) => self.handle_failure(attempt, &error.to_string()).await,
-            Interruption::IntervalFailed { error, next_change } if self.probe_duration < MAX_PROBE_DURATION => {
-                tracing::warn!(view = %name, timestamp = cursor, next_change, %error, "cannot restore times of the view");
-                self.plan.record_loss(attempt.since, next_change);
-            }
-            Interruption::SnapshotFailed(error) | Interruption::IntervalFailed { error, .. } => {
-                tracing::warn!(view = %name, timestamp = cursor, %error, "cannot restore a time of the view");
-                self.plan.record_failed_snapshot(attempt);
+            Interruption::Input(error) => return Err(error.into()),
+            Interruption::WriteFailed(error) => return Err(error.into()),
+            Interruption::SnapshotFailed(error) => self.store_error(attempt.since..attempt.last, error).await?,
+            Interruption::IntervalFailed { error, next_change } => {
+                self.store_error(attempt.since..next_change, error).await?
             }
             // A dataflow that starts just before the step may need less memory.
-            Interruption::StepFailed(_) if cursor > attempt.since => return Some(cursor),
+            Interruption::StepFailed(_) if cursor > attempt.since => return Ok(Some(cursor)),
+            Interruption::StepFailed(_) if !attempt.needs_snapshot => self.stores_all_snapshots = true,
             Interruption::StepFailed(error) => {
-                tracing::warn!(view = %name, timestamp = cursor + 1, %error, "cannot restore a time of the view");
+                tracing::warn!(view = %self.view.item.name, timestamp = cursor + 1, %error, "cannot replay a change of the view");
                 self.plan.record_loss(cursor, cursor + 1);
             }
         }
-        None
+        Ok(None)
     }
 
-    /// Waits before `attempt` is repeated, or gives up the first half of its pending times.
-    async fn handle_failure(&mut self, attempt: Attempt, error: &str) {
-        let has_timed_out = self.retries.first_failed_at.get_or_insert_with(Instant::now).elapsed() > FAILURE_TIMEOUT;
-        tracing::warn!(view = %self.view.item.name, error, has_timed_out, "cannot restore the history of the view");
-        if !has_timed_out {
-            tokio::time::sleep(self.retries.failure_backoff.record_failure()).await;
-        } else if let Some(Attempt { since, last, .. }) = self.plan.find_attempt(attempt.since) {
-            self.plan.record_loss(since, since + (last - since).div_ceil(2));
+    /// Records that the view fails with `cause` at `times`.
+    async fn store_error(&mut self, times: Range<Timestamp>, cause: SqlError) -> std::io::Result<()> {
+        let name = &self.view.item.name;
+        let is_continuation = self.error_times.end == times.start;
+        if !is_continuation {
+            tracing::warn!(view = %name, timestamp = times.start, error = %cause, "the history of the view has an error");
         }
+        let message = format!("materialized view \"{}\" has no result at this timestamp: {}", name.item, cause.message);
+        let error = SqlError::new(cause.state, message).with_hint("Read the view AS OF an earlier or a later time.");
+        let error_times = if is_continuation { self.error_times.start..times.end } else { times.clone() };
+        let interval = ErrorInterval { times: error_times.clone(), error };
+        self.view.worker.host.store_error_interval(self.view.get_partition_id(), interval).await?;
+        (self.error_times, self.retries) = (error_times, Retries::NONE);
+        self.plan.record_loss(times.start, times.end);
+        Ok(())
     }
 }

@@ -142,12 +142,6 @@ impl Pipeline {
         self.dataflow.get_next_wakeup()
     }
 
-    /// See [`Dataflow::predict_next_wakeup`]. `advance` must have the snapshot.
-    pub fn predict_next_wakeup(&mut self, advance: &StreamAdvance) -> Option<Timestamp> {
-        let snapshot = advance.updates.iter().take_while(|update| update.batch.timestamp <= self.as_of);
-        self.dataflow.predict_next_wakeup(snapshot.map(|update| (self.source_indexes[update.source], &update.batch)))
-    }
-
     /// Waits for the next complete timestamps of all inputs. Cancel safe. It must not be called after an error.
     pub async fn receive_advance(&mut self) -> Result<StreamAdvance, StreamError> {
         let wakeup = self.get_next_wakeup().unwrap_or(Timestamp::MAX);

@@ -32,9 +32,9 @@ pub(crate) enum Interruption {
     /// The inputs have stopped answering.
     Stalled,
     Input(StreamError),
-    /// The view exceeds a limit at the first time of the attempt.
+    /// The view cannot be planned, or its snapshot exceeds a limit. An attempt reports the latter as `IntervalFailed`.
     SnapshotFailed(SqlError),
-    /// Like `SnapshotFailed`, and the inputs stay the same before `next_change`.
+    /// The view exceeds a limit at the first time of the attempt, and so at all times before `next_change`.
     IntervalFailed {
         error: SqlError,
         next_change: Timestamp,
@@ -72,7 +72,6 @@ pub(crate) struct Replay<'a> {
     batches: Vec<UpdateBatch>,
     byte_count: usize,
     flushed_through: Timestamp,
-    write_error: Option<std::io::Error>,
 }
 
 impl<'a> Replay<'a> {
@@ -84,26 +83,15 @@ impl<'a> Replay<'a> {
         attempt: Attempt,
     ) -> Self {
         let (cursor, flushed_through, batches) = (attempt.since, attempt.since, Vec::new());
-        Self {
-            view,
-            partition,
-            as_of,
-            plan,
-            attempt,
-            cursor,
-            batches,
-            byte_count: 0,
-            flushed_through,
-            write_error: None,
-        }
+        Self { view, partition, as_of, plan, attempt, cursor, batches, byte_count: 0, flushed_through }
     }
 
     /// Stores what it computes, and records that in the plan. Returns the last computed time and the outcome. Inputs
     /// that are silent for `stall_timeout` have stalled.
     pub async fn run_attempt(mut self, stall_timeout: Duration) -> (Timestamp, Result<(), Interruption>) {
         let result = self.compute_changes(stall_timeout).await;
-        self.flush_changes().await;
-        (self.cursor, self.write_error.map_or(result, |error| Err(Interruption::WriteFailed(error))))
+        let flush_result = self.flush_changes().await;
+        (self.cursor, flush_result.and(result))
     }
 
     async fn compute_changes(&mut self, stall_timeout: Duration) -> Result<(), Interruption> {
@@ -119,13 +107,10 @@ impl<'a> Replay<'a> {
             since = self.wait_for_later_reader() => return Err(Interruption::Preempted(since)),
         };
         let started_at = Instant::now();
-        let next_wakeup = pipeline.predict_next_wakeup(&advance);
         match self.load_snapshot(&mut pipeline, &mut advance).await {
             Err(Interruption::SnapshotFailed(error)) => {
-                return Err(match self.find_next_change(pipeline, advance, next_wakeup, stall_timeout).await {
-                    Some(next_change) => Interruption::IntervalFailed { error, next_change },
-                    None => Interruption::SnapshotFailed(error),
-                });
+                let next_change = self.find_next_change(pipeline, advance, stall_timeout).await;
+                return Err(Interruption::IntervalFailed { error, next_change });
             }
             result => result?,
         }
@@ -149,21 +134,20 @@ impl<'a> Replay<'a> {
     }
 
     /// Returns a time after the snapshot, at most the last of the attempt, before which no input changes and no
-    /// temporal filter does. `advance` is what has followed the snapshot. There is none if `next_wakeup` is unknown.
+    /// temporal filter does. `advance` is what has followed the snapshot.
     async fn find_next_change(
         &self,
         pipeline: Pipeline,
         mut advance: StreamAdvance,
-        next_wakeup: Option<Timestamp>,
         stall_timeout: Duration,
-    ) -> Option<Timestamp> {
-        let limit = next_wakeup?.min(self.attempt.last);
-        let mut stream = pipeline.into_stream()?;
-        while advance.updates.is_empty() && advance.upper < limit {
+    ) -> Timestamp {
+        let limit = pipeline.get_next_wakeup().unwrap_or(Timestamp::MAX).min(self.attempt.last);
+        let mut stream = pipeline.into_stream();
+        while let Some(stream) = stream.as_mut().filter(|_| advance.updates.is_empty() && advance.upper < limit) {
             let Ok(Ok(next)) = tokio::time::timeout(stall_timeout, stream.recv()).await else { break };
             advance = next;
         }
-        Some(advance.updates.first().map_or(advance.upper, |update| update.batch.timestamp).min(limit))
+        advance.updates.first().map_or(advance.upper, |update| update.batch.timestamp).min(limit)
     }
 
     /// Steps through one timestamp at a time, because the output of a whole advance has no bound.
@@ -181,7 +165,7 @@ impl<'a> Replay<'a> {
             if timestamp == upper {
                 return Ok(());
             } else if self.byte_count >= HISTORY_FILE_BYTES {
-                self.flush_changes().await;
+                self.flush_changes().await?;
             }
             let step_updates = std::iter::from_fn(|| updates.pop_front_if(|next| next.batch.timestamp == timestamp));
             let step = StreamAdvance { updates: step_updates.collect(), upper: timestamp + 1 };
@@ -223,23 +207,21 @@ impl<'a> Replay<'a> {
     }
 
     /// Stores the changes through the cursor. Those that cannot be stored stay pending.
-    async fn flush_changes(&mut self) {
+    async fn flush_changes(&mut self) -> Result<(), Interruption> {
         let (since, last) = (std::mem::replace(&mut self.flushed_through, self.cursor), self.cursor);
         if since == last {
-            return;
+            return Ok(());
         }
         let batches = std::mem::take(&mut self.batches);
         self.byte_count = 0;
         // A spill of later changes, even one that is still running, frees these from memory without writing them.
         let changes = Changes { batches: batches.clone(), upper: last + 1 };
         let result = self.view.worker.host.spill_changes(self.view.get_partition_id(), since, changes).await;
-        let partition = self.partition.upgrade().filter(|_| last == self.as_of);
-        if let Some(partition) = &partition {
+        if let Some(partition) = self.partition.upgrade().filter(|_| last == self.as_of) {
             partition.get_store().restore_history(since, batches);
         }
-        match result {
-            Err(error) if partition.is_none() => self.write_error = Some(error),
-            _ => self.plan.record_changes(self.attempt, since, last),
-        }
+        result.map_err(Interruption::WriteFailed)?;
+        self.plan.record_changes(self.attempt, since, last);
+        Ok(())
     }
 }

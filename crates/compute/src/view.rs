@@ -27,7 +27,7 @@ use tidemark_timeline::{Backoff, HoldKind, WorkerFrontiers, get_cut_upper};
 use tokio::time::Instant;
 
 use crate::backlog::BacklogTimer;
-use crate::history::restore_history;
+use crate::history::{repair_damaged_files, restore_history};
 use crate::hydration::append_batch;
 use crate::load::LoadMeter;
 use crate::pipeline::{Pipeline, PipelineError};
@@ -319,12 +319,7 @@ impl View {
         let total_ms = started_at.elapsed().as_millis();
         tracing::info!(view = %self.item.name, partition = self.partition.index, as_of, transfer_ms, total_ms, "hydrated the view");
 
-        let (view, restored_partition) = (self.clone(), Arc::downgrade(&partition));
-        let restoration = async move {
-            restore_history(view.clone(), restored_partition, as_of).await;
-            view.restored_as_of.store(as_of, Ordering::Relaxed);
-        };
-        let _restoration_task = pool::spawn_task(TaskControl::new_batched(Priority::Background), restoration);
+        let _history_task = self.spawn_history_task(&partition, as_of);
         let requests = serve_snapshot_requests(self.clone(), partition.get_snapshot_requests());
         let _snapshot_task = pool::spawn_task(TaskControl::new_batched(Priority::Background), requests);
         let _completion_task =
@@ -357,6 +352,18 @@ impl View {
             *self.row_bytes_before_step.lock() = None;
             result?;
         }
+    }
+
+    /// Restores the history before `as_of`, and that of damaged files, until the result is dropped.
+    fn spawn_history_task(self: &Arc<Self>, partition: &Arc<HostedPartition>, as_of: Timestamp) -> pool::Task<()> {
+        let (view, partition) = (self.clone(), Arc::downgrade(partition));
+        pool::spawn_task(TaskControl::new_batched(Priority::Background), async move {
+            let restoration = async {
+                restore_history(&view, &partition, as_of).await;
+                view.restored_as_of.store(as_of, Ordering::Relaxed);
+            };
+            futures::future::join(restoration, repair_damaged_files(&view, &partition)).await;
+        })
     }
 
     /// Adds the memory that [`View::advance_upper`] uses to `working_set`.
@@ -478,14 +485,14 @@ impl View {
     /// Makes `error`, which every replica gets from the same definition, the view's contents.
     async fn serve_error(
         self: &Arc<Self>,
-        partition: &HostedPartition,
+        partition: &Arc<HostedPartition>,
         as_of: Timestamp,
         error: SqlError,
     ) -> Infallible {
         tracing::error!(view = %self.item.name, %error, "the view cannot be planned");
         partition.append(UpdateBatch { timestamp: as_of, errors: vec![(error, 1)], ..UpdateBatch::default() });
-        partition.set_restoring_history(false);
         self.advance_upper(partition, Timestamp::MAX);
+        let _history_task = self.spawn_history_task(partition, as_of);
         serve_snapshot_requests(self.clone(), partition.get_snapshot_requests()).await
     }
 

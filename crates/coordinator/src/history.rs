@@ -90,10 +90,16 @@ fn build_inputs<'a>(
     summary: &'a FrontierSummary,
     monitor: &'a NodeMonitor,
 ) -> RetentionInputs<'a, Metadata> {
-    let list_archive_uppers = Box::new(|collection| {
+    let list_statuses = |collection| {
         let archives = state.metadata.catalog.get_item(collection).into_iter().flat_map(|item| item.list_archives());
-        let statuses = archives.map(|archive| monitor.list_archive_statuses(&state.metadata, archive));
-        statuses.map(|copies| copies.iter().map(|status| status.upper).collect()).collect()
+        archives.map(|archive| monitor.list_archive_statuses(&state.metadata, archive))
+    };
+    let list_archive_uppers = Box::new(move |collection| {
+        list_statuses(collection).map(|copies| copies.iter().map(|status| status.upper).collect()).collect()
+    });
+    let is_archive_full = Box::new(move |collection| {
+        list_statuses(collection)
+            .any(|copies| 2 * copies.iter().filter(|status| status.is_full).count() >= copies.len().max(1))
     });
     RetentionInputs {
         graph: &state.metadata,
@@ -102,5 +108,6 @@ fn build_inputs<'a>(
         summary,
         stored_subscriptions: &state.subscribed,
         list_archive_uppers,
+        is_archive_full,
     }
 }

@@ -145,28 +145,11 @@ impl Dataflow {
 
     /// Returns the next timestamp at which a temporal filter changes the result. The caller must
     /// step at exactly that timestamp, with or without input, before any later one.
+    ///
+    /// After a first step that has failed, the same inputs fail in the same way at every time before the result.
     pub fn get_next_wakeup(&self) -> Option<Timestamp> {
         let nodes = self.nodes.iter();
         nodes.filter_map(|node| node.operator.get_next_wakeup()).min()
-    }
-
-    /// Returns a lower bound of the first wakeup after `snapshot`, which has `(source_index, batch)` pairs, without building
-    /// any state. It is `None` if a temporal filter reads the output of another operator.
-    pub fn predict_next_wakeup<'a>(
-        &mut self,
-        snapshot: impl IntoIterator<Item = (usize, &'a UpdateBatch)>,
-    ) -> Option<Timestamp> {
-        let inner_edges = Vec::from_iter(self.nodes.iter().flat_map(|node| &node.consumers).copied());
-        let mut find_breakpoint = |edge: Edge, batch: &UpdateBatch| match edge {
-            Edge::Node { node_index, .. } => self.nodes[node_index].operator.find_next_breakpoint(batch),
-            Edge::Result => None,
-        };
-        if inner_edges.into_iter().any(|edge| find_breakpoint(edge, &UpdateBatch::default()).is_some()) {
-            return None;
-        }
-        let edges =
-            snapshot.into_iter().flat_map(|(index, batch)| self.inputs[index].iter().map(move |edge| (*edge, batch)));
-        Some(edges.filter_map(|(edge, batch)| find_breakpoint(edge, batch)).min().unwrap_or(Timestamp::MAX))
     }
 
     /// Processes all timestamps below `upper`, wakeups included, and calls `emit` with each

@@ -14,7 +14,7 @@ use tidemark_repr::limits::RowCount;
 use tidemark_repr::memory::MemoryAccount;
 use tidemark_repr::work::{charge_rows, charge_work, estimate_row_work};
 use tidemark_repr::{
-    Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, WorkingSet,
+    Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp, WorkingSet,
 };
 
 /// The number of rows that a node receives between two checks of the [`Limits`].
@@ -79,12 +79,6 @@ pub(crate) trait Operator: Send {
 
     /// Returns the next timestamp at which the output changes without any input.
     fn get_next_wakeup(&self) -> Option<Timestamp> {
-        None
-    }
-
-    /// Returns a timestamp after that of `batch`, before which the output for its rows does not change without input.
-    /// It is `None` for an operator whose output never does.
-    fn find_next_breakpoint(&mut self, _batch: &UpdateBatch) -> Option<Timestamp> {
         None
     }
 

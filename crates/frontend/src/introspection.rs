@@ -233,7 +233,9 @@ impl RelationBuilder<'_> {
                 ("upper", convert_integer(Some(status.upper))),
                 ("gap_count", convert_integer(Some(status.gap_count))),
                 ("file_bytes", convert_integer(Some(status.byte_count))),
-                ("is_truncated", Datum::Bool(status.is_truncated)),
+                // No limit removes retained history.
+                ("is_truncated", Datum::Bool(false)),
+                ("is_full", Datum::Bool(status.is_full)),
             ]);
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
+use tidemark_repr::{PartitionId, SqlError, Timestamp, UpdateBatch};
 use tidemark_store::Selection;
 
 use crate::replica::Refusal;
@@ -16,12 +16,19 @@ pub struct Extent {
     pub lower: Timestamp,
     /// The first time after the extent.
     pub upper: Timestamp,
+    /// Whether the times are an [`ErrorInterval`], whose updates are unknown.
+    pub is_error: bool,
 }
 
 impl Extent {
+    /// Returns the extent of the changes at `times`.
+    pub fn new_changes(times: Range<Timestamp>) -> Self {
+        Self { lower: times.start, upper: times.end, is_error: false }
+    }
+
     /// Returns the extent of the snapshot at `timestamp`.
     pub fn new_snapshot(timestamp: Timestamp) -> Self {
-        Self { lower: 0, upper: timestamp + 1 }
+        Self::new_changes(0..timestamp + 1)
     }
 
     /// Returns whether the extent is a snapshot.
@@ -33,6 +40,15 @@ impl Extent {
     pub fn get_last_timestamp(self) -> Timestamp {
         self.upper - 1
     }
+}
+
+/// Times at which a view has no rows, because it exceeds a limit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorInterval {
+    /// The times.
+    pub times: Range<Timestamp>,
+    /// The result of a read at one of them.
+    pub error: SqlError,
 }
 
 /// A request on `Service::History`. The receiver asks no other node.
@@ -76,6 +92,8 @@ pub enum HistoryOperation {
     GetComparedUpper,
     /// Like `ListIntervals`, without the files that the receiver's disk has failed to read.
     ListIntactIntervals,
+    /// Returns the `ErrorIntervals` within these times.
+    ListErrorIntervals(Range<Timestamp>),
 }
 
 /// The successful answers to a [`HistoryRequest`].
@@ -96,6 +114,8 @@ pub enum HistoryReply {
     /// Below this time, the copy had every time that any other had. `None` if no comparison has reached all of them since
     /// the start of the process or the loss of a file.
     ComparedUpper(Option<Timestamp>),
+    /// The parts of the stored error intervals that are within the requested times.
+    ErrorIntervals(Vec<ErrorInterval>),
 }
 
 /// The answer to a [`HistoryRequest`].
@@ -123,12 +143,12 @@ pub struct ArchiveStatus {
     pub since: Timestamp,
     /// The time after the last readable one, or 0 if there is none.
     pub upper: Timestamp,
-    /// The number of unreadable intervals between `since` and `upper`.
+    /// The number of intervals between `since` and `upper` that have neither rows nor a stored error.
     pub gap_count: u64,
     /// The size of the files.
     pub byte_count: u64,
-    /// Whether the quota has removed history that `RETAIN HISTORY` still covers.
-    pub is_truncated: bool,
+    /// Whether the last attempt to extend it has failed for lack of space.
+    pub is_full: bool,
     /// Whether it had every retained time of the other copies at its last comparison, and has lost no file since.
     pub is_complete: bool,
 }

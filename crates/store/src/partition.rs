@@ -198,7 +198,12 @@ impl Partition {
     /// Returns the rate of changes in the `window_ms` before the upper, as far as the changelog has them.
     pub fn get_change_bytes_per_second(&self, window_ms: u64) -> usize {
         let after = self.get_upper().saturating_sub(window_ms + 1);
-        self.state.read().changelog.count_bytes_after(after) * 1000 / window_ms as usize
+        self.count_change_bytes_after(after) * 1000 / window_ms as usize
+    }
+
+    /// Returns the memory of the changes after `after`.
+    pub fn count_change_bytes_after(&self, after: Timestamp) -> usize {
+        self.state.read().changelog.count_bytes_after(after)
     }
 
     /// Adds the upper and the written timestamp to `working_set`.

@@ -43,6 +43,8 @@ pub enum HoldKind {
     /// Marks a `Snapshot` hold whose transaction has results, and so cannot move to a later time. It keeps nothing
     /// itself. A view that starts later computes that time when it is read.
     Transaction,
+    /// Marks an `Archive` hold that cannot advance, because the archive has no space. Writes to its tables are refused.
+    FullArchive,
 }
 
 impl HoldKind {
@@ -62,6 +64,7 @@ impl HoldKind {
             Self::Snapshot => "snapshot",
             Self::Subscriber => "subscriber",
             Self::Transaction => "transaction",
+            Self::FullArchive => "full archive",
         }
     }
 

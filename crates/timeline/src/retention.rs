@@ -78,6 +78,8 @@ pub struct RetentionInputs<'a, Graph> {
     pub stored_subscriptions: &'a BTreeSet<CollectionId>,
     /// Returns, for each partition of a collection, the upper of each copy of its archive, or 0 if that is unknown.
     pub list_archive_uppers: Box<dyn Fn(CollectionId) -> Vec<Vec<Timestamp>> + 'a>,
+    /// Returns whether too few copies of an archive of a collection have space to form a majority.
+    pub is_archive_full: Box<dyn Fn(CollectionId) -> bool + 'a>,
 }
 
 impl<Graph> RetentionInputs<'_, Graph> {
@@ -203,14 +205,12 @@ impl RetentionPolicy {
             let partitions = (inputs.list_archive_uppers)(collection).into_iter();
             let archived = partitions.map(|uppers| self.find_archived_timestamp(uppers)).min().unwrap_or(0);
             add_hold(HoldKind::Retention, collection, since);
-            add_hold(
-                HoldKind::Archive,
-                collection,
-                archived.clamp(
-                    inputs.compute_since(history.saturating_add(ARCHIVE_DELAY_LIMIT)),
-                    inputs.published.get_timestamp(),
-                ),
-            );
+            let min_archived = inputs.compute_since(history.saturating_add(ARCHIVE_DELAY_LIMIT));
+            let archived = archived.clamp(min_archived, inputs.published.get_timestamp());
+            add_hold(HoldKind::Archive, collection, archived);
+            if (inputs.is_archive_full)(collection) {
+                add_hold(HoldKind::FullArchive, collection, archived);
+            }
         }
         let outage_sinces = self.outages.find_sinces(self.list_subscribed().copied(), inputs.graph);
         for &collection in self.list_subscribed() {
@@ -250,7 +250,8 @@ fn derive_input_holds<'a>(holds: impl Iterator<Item = &'a Hold>, graph: &impl Co
     let mut pending = BTreeMap::new();
     for hold in holds.filter(|hold| hold.kind.is_required_of_replicas()) {
         let Some(collection) = hold.collection else { continue };
-        let input_kind = if hold.kind == HoldKind::Archive { hold.kind } else { HoldKind::Input };
+        let is_of_archive = matches!(hold.kind, HoldKind::Archive | HoldKind::FullArchive);
+        let input_kind = if is_of_archive { hold.kind } else { HoldKind::Input };
         lower_since(&mut pending, (collection, input_kind), hold.timestamp);
     }
     // An input's identifier is below its consumer's, so each collection is visited once per kind.

@@ -83,8 +83,15 @@ impl Fixture {
         let Self { policy, graph, summary, skipped_time, archive_uppers, stored_subscriptions } = self;
         let list_archive_uppers = Box::new(|_| vec![archive_uppers.clone()]);
         let published = PublishedTimestamp::from_oracle_answer(published);
-        let inputs =
-            RetentionInputs { graph, published, skipped_time, summary, stored_subscriptions, list_archive_uppers };
+        let inputs = RetentionInputs {
+            graph,
+            published,
+            skipped_time,
+            summary,
+            stored_subscriptions,
+            list_archive_uppers,
+            is_archive_full: Box::new(|_| false),
+        };
         policy.build_compaction(&inputs, published.get_timestamp()).unwrap()
     }
 

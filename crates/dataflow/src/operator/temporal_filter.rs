@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use tidemark_expr::ScalarExpr;
 pub(crate) use tidemark_expr::clock::uses_mz_now;
 use tidemark_expr::clock::{ClockComparison, replace_mz_now};
-use tidemark_repr::{Datum, Diff, Row, RowRef, SqlError, SqlResult, Timestamp, UpdateBatch, work};
+use tidemark_repr::{Datum, Diff, Row, RowRef, SqlError, SqlResult, Timestamp};
 
 use super::decoder::{DecodedRow, RowDecoder};
 use crate::graph::{Operator, Output};
@@ -120,7 +120,8 @@ impl Operator for TemporalFilter {
         let breakpoints = list_breakpoints(&self.conditions, &decoded);
         let current_index = breakpoints.partition_point(|start| *start <= output.get_timestamp()) - 1;
         let row_result = evaluate_predicates(&self.row_predicates, &decoded);
-        let mut previous = None;
+        // The later updates are scheduled also after a failure, because the next wakeup bounds its duration.
+        let (mut previous, mut outcome) = (None, Ok(()));
         for &start in &breakpoints[current_index..] {
             decoded.columns.push(Datum::Int(start as i64));
             let is_accepted =
@@ -130,13 +131,13 @@ impl Operator for TemporalFilter {
             if current != previous {
                 for (result, diff) in [(&previous, -diff), (&current, diff)] {
                     if let Some(result) = result {
-                        self.schedule.add_update(start, result, diff, output)?;
+                        outcome = outcome.and(self.schedule.add_update(start, result, diff, output));
                     }
                 }
             }
             previous = current;
         }
-        Ok(())
+        outcome
     }
 
     fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
@@ -152,14 +153,6 @@ impl Operator for TemporalFilter {
     fn get_next_wakeup(&self) -> Option<Timestamp> {
         let ((timestamp, _), _) = self.schedule.updates.first_key_value()?;
         Some(*timestamp)
-    }
-
-    fn find_next_breakpoint(&mut self, batch: &UpdateBatch) -> Option<Timestamp> {
-        let breakpoints = batch.rows.iter().flat_map(|(row, _)| {
-            work::charge_rows(1);
-            list_breakpoints(&self.conditions, &self.decoder.decode_row(row))
-        });
-        Some(breakpoints.filter(|start| *start > batch.timestamp).min().unwrap_or(Timestamp::MAX))
     }
 
     fn count_entries(&self) -> usize {

@@ -2,18 +2,20 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidemark_protocol::history::ArchiveStatus;
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{NodeId, PartitionId, Timestamp};
+use tidemark_runtime::fs::is_disk_full;
 use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 use tidemark_timeline::{Backoff, HoldKind};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::completeness::{Completeness, Peers};
-use super::{ArchiveCopier, FilePurpose, HistoryDirectory};
+use super::{ArchiveCopier, FilePurpose, HISTORY_FILE_BYTES, HistoryDirectory};
 use crate::host::HostState;
 
 /// The inputs of a view keep their changes until they are copied. At half of the default history that costs nothing.
@@ -26,7 +28,7 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(30);
 /// changes, so those of a comparison interval can leave no room for the archive that would free them.
 const LOW_DISK_BYTES: u64 = 512 << 20;
 
-pub(super) fn build_status(host: &HostState, archive: PartitionId, is_complete: bool) -> ArchiveStatus {
+pub(super) fn build_status(host: &HostState, archive: PartitionId, is_complete: bool, is_full: bool) -> ArchiveStatus {
     let files = host.history.get_files(archive);
     let required_since = host.cluster.compaction.borrow().find_hold(HoldKind::Retention, archive.collection);
     let mut intervals = files.list_intervals();
@@ -36,19 +38,24 @@ pub(super) fn build_status(host: &HostState, archive: PartitionId, is_complete: 
     ArchiveStatus {
         since: intervals.first().map_or(0, |interval| interval.start),
         upper,
-        gap_count: intervals.len().saturating_sub(1) as u64,
+        gap_count: intervals
+            .windows(2)
+            .filter(|pair| !files.has_errors_throughout(&(pair[0].end..pair[1].start)))
+            .count() as u64,
         byte_count: files.count_bytes(),
-        is_truncated: required_since.is_some_and(|since| since < files.truncated_since),
+        is_full,
         is_complete,
     }
 }
 
 /// Runs until it is dropped. `is_new` says that the archive began while this worker had the complete history of its log.
+/// It maintains `is_full`, which is [`ArchiveStatus::is_full`].
 pub(super) async fn follow_archive(
     host: Arc<HostState>,
     archive: PartitionId,
     slots: Arc<Semaphore>,
     completeness: Arc<Completeness>,
+    is_full: Arc<AtomicBool>,
     is_new: bool,
 ) {
     // Until then, the replicas may compact what follows a snapshot that is being copied.
@@ -68,17 +75,21 @@ pub(super) async fn follow_archive(
     };
     let mut interval = COPY_INTERVAL;
     loop {
-        let was_full = archiver.host.history.lacks_space(0, FilePurpose::RetainedChanges);
+        let missing_bytes = find_missing_bytes(&archiver.host.history);
         let is_comparison = archiver.copier.get_upper() == 0
             || Instant::now() >= archiver.next_comparison_at
             || !archiver.completeness.is_complete(&archiver.host, archive);
         let mut result = if is_comparison { archiver.compare_copies().await } else { Ok(()) };
-        let is_left_to_log =
-            is_table && !archiver.host.history.lacks_space(LOW_DISK_BYTES, FilePurpose::RetainedChanges);
+        let is_left_to_log = is_table
+            && !is_full.load(Ordering::Relaxed)
+            && !archiver.host.is_history_full()
+            && !archiver.host.history.lacks_space(LOW_DISK_BYTES, FilePurpose::RetainedChanges);
         // Old times that cannot be copied must not stop the new ones.
         if result.is_err() || !(is_comparison || is_left_to_log) {
             result = result.and(archiver.copy_new_times().await);
         }
+        let lacks_space = result.as_ref().is_err_and(|error| error.downcast_ref().is_some_and(is_disk_full));
+        is_full.store(lacks_space && !archiver.host.history.is_negligible(0), Ordering::Relaxed);
         match result {
             Ok(()) => interval = COPY_INTERVAL,
             Err(error) => record_copy_error(archive, &error, &mut interval),
@@ -86,18 +97,26 @@ pub(super) async fn follow_archive(
         let is_urgent = interval.get_delay() == COPY_INTERVAL.get_delay()
             && !archiver.completeness.is_complete(&archiver.host, archive);
         let delay = if is_urgent { BACKGROUND_INTERVAL } else { interval.get_delay() };
-        wait_for_next_copy(&archiver.host.history, delay, was_full).await;
+        wait_for_next_copy(&archiver.host.history, delay, missing_bytes).await;
     }
 }
 
-/// Waits for `delay`. If the disk `was_full` before the last attempt, which then wrote nothing, the wait ends once it has
-/// space: until the next attempt, the history has one copy less.
-pub(super) async fn wait_for_next_copy(directory: &HistoryDirectory, delay: Duration, was_full: bool) {
+/// Returns the size of the smallest or else the largest file of changes, if `directory` has no space for it.
+pub(super) fn find_missing_bytes(directory: &HistoryDirectory) -> Option<u64> {
+    [0, 2 * HISTORY_FILE_BYTES as u64]
+        .into_iter()
+        .find(|size| directory.lacks_space(*size, FilePurpose::RetainedChanges))
+}
+
+/// Waits for `delay`, or until there is space for the `missing_bytes` of the last attempt. Until the next attempt, the
+/// history has one copy less, and writes may be refused.
+pub(super) async fn wait_for_next_copy(directory: &HistoryDirectory, delay: Duration, missing_bytes: Option<u64>) {
     let deadline = Instant::now() + delay;
+    let Some(byte_count) = missing_bytes else { return tokio::time::sleep_until(deadline).await };
     loop {
-        let poll_time = if was_full { deadline.min(Instant::now() + BACKGROUND_INTERVAL) } else { deadline };
+        let poll_time = deadline.min(Instant::now() + BACKGROUND_INTERVAL);
         tokio::time::sleep_until(poll_time).await;
-        if poll_time == deadline || !directory.lacks_space(0, FilePurpose::RetainedChanges) {
+        if poll_time == deadline || !directory.lacks_space(byte_count, FilePurpose::RetainedChanges) {
             return;
         }
     }
@@ -146,7 +165,7 @@ impl Archiver {
         if self.is_new && files.lost_file_count == 0 && files.compared_upper.is_none() {
             host.history.record_full_comparison(archive, &files, 0);
         }
-        let times = self.copier.get_required_since().max(files.truncated_since)..upper;
+        let times = self.copier.get_required_since()..upper;
         let own_intervals = files.list_intervals();
         // A copy without a gap lacks no time of the peers that are down, however many they are.
         self.outage.take_if(|(down_nodes, _)| down_nodes != peers.get_down_nodes());

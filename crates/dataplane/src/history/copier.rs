@@ -15,7 +15,7 @@ use tidemark_runtime::pool::{self, Priority};
 use tidemark_store::Changes;
 
 use super::directory::{PartReader, count_batch_bytes};
-use super::survey::find_earlier_span;
+use super::gap_proof::find_earlier_span;
 use super::{FilePurpose, HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile};
 
 /// What the nodes that are up have from some time onwards.
@@ -85,10 +85,7 @@ impl ArchiveCopier {
         let (mut cursor, mut is_complete) = (times.start, true);
         let first_required = self.get_required_since();
         loop {
-            let files = self.directory.get_files(self.archive);
-            cursor = cursor.max(files.truncated_since);
-            let intervals = files.list_intervals();
-            drop(files);
+            let intervals = self.directory.get_files(self.archive).list_intervals();
             let current_interval = intervals.iter().find(|interval| interval.contains(&cursor));
             cursor = current_interval.map_or(cursor, |interval| interval.end - 1);
             if cursor + 1 >= times.end {
@@ -114,6 +111,12 @@ impl ArchiveCopier {
                     !span.is_live && metadata.list_archivers(self.archive).any(|node| node == source.node);
                 span.since < next_since.unwrap_or(times.end).min(times.end) && (may_skip || is_archived)
             });
+            if let Some(since) = best.map(|(_, span)| span.since).or(next_since)
+                && metadata.get_log(self.archive).is_none()
+            {
+                let skipped_times = current_interval.map_or(cursor, |interval| interval.end)..since;
+                self.copy_error_intervals(best.map(|(source, _)| source), skipped_times).await?;
+            }
             cursor = match (best, next_since) {
                 (Some((source, span)), _) => {
                     let result = self.copy_span(source, span, gap_upper, &mut position).await;
@@ -126,6 +129,25 @@ impl ArchiveCopier {
                 (None, None) => return Ok(is_complete),
             };
         }
+    }
+
+    /// Copies the errors at `times`, for which no node has rows. It fails unless `next_source` answers, whose span follows.
+    async fn copy_error_intervals(
+        &self,
+        next_source: Option<HistorySource>,
+        times: Range<Timestamp>,
+    ) -> anyhow::Result<()> {
+        let copy_from = |source| self.directory.copy_error_intervals(&self.client, source, self.archive, times.clone());
+        if let Some(source) = next_source {
+            copy_from(source).await?;
+        }
+        for node in Vec::from_iter(self.client.get_cluster().get_metadata().list_archivers(self.archive)) {
+            // The next comparison asks again.
+            copy_from(HistorySource::new(node, self.archive))
+                .await
+                .or_else(|error| error.downcast::<Refusal>().map(drop))?;
+        }
+        Ok(())
     }
 
     async fn search_sources(&self, from: Timestamp, position: CopyPosition) -> SearchResult {
@@ -200,9 +222,6 @@ impl ArchiveCopier {
             self.copy_snapshot(source, since).await?;
         }
         *position = Some((source, since));
-        if is_view && span.is_live && !self.is_backup {
-            self.directory.check_view_share(self.archive)?;
-        }
         let changes = fetch_file_changes(&self.client, source, since, upper).await?;
         let last_timestamp = changes.upper - 1;
         if last_timestamp > since {

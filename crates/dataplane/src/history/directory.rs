@@ -1,8 +1,7 @@
-//! The history files of one worker or one backup, within a quota.
+//! The history files of one worker or one backup.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,14 +9,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_protocol::history::Extent;
-use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
+use tidemark_repr::{PartitionId, Timestamp, UpdateBatch, planted};
 use tidemark_runtime::fs::{self, NamedTempFile};
 use tidemark_store::{Changes, Scan};
+use tokio::sync::Notify;
 
 use super::file::{FileReader, FileWriter};
 use super::file_set::{FilePart, FileSet};
-use super::space::{FilePurpose, compute_max_segment_reserve_bytes};
-use super::{HistoryFile, run_file_job};
+use super::space::{FilePurpose, MAX_SEGMENT_RESERVE_BYTES};
+use super::{HISTORY_FILE_BYTES, HistoryFile, run_file_job};
 
 /// The last damaged file is kept under this name.
 const CORRUPT_FILE_NAME: &str = "history.corrupt";
@@ -28,6 +28,18 @@ const VERIFICATION_PAUSE: Duration = Duration::from_millis(10);
 /// The errors of a lack of file descriptors, which say nothing about a file.
 const ENFILE: i32 = 23;
 const EMFILE: i32 = 24;
+/// The spills that no retained history depends on may take this fraction of the file system.
+const REVOCABLE_SHARE_DIVISOR: u64 = 4;
+
+/// What the holds need of the files of one partition.
+pub(crate) struct FileRetention {
+    /// The first held time.
+    pub since: Timestamp,
+    /// Whether the files must be readable without a replica.
+    pub is_archive: bool,
+    /// Whether no retained history depends on them.
+    pub is_revocable: bool,
+}
 
 #[derive(Default)]
 struct DirectoryState {
@@ -55,6 +67,8 @@ pub struct HistoryDirectory {
     path: PathBuf,
     is_durable: bool,
     quota_bytes: u64,
+    max_revocable_bytes: u64,
+    has_lost_file: Notify,
     /// The free space that the checkpoints of logs need.
     reserve_bytes: AtomicU64,
     state: Mutex<DirectoryState>,
@@ -72,11 +86,34 @@ impl HistoryDirectory {
                 state.update_files(file.partition, |files| files.insert_file(Arc::new(file)));
             }
         }
-        Ok(Arc::new(Self { path, is_durable, quota_bytes, reserve_bytes: AtomicU64::new(0), state: Mutex::new(state) }))
+        let total_bytes = fs::measure_total_bytes(&path).unwrap_or(u64::MAX);
+        Ok(Arc::new(Self {
+            path,
+            is_durable,
+            quota_bytes,
+            max_revocable_bytes: (total_bytes / REVOCABLE_SHARE_DIVISOR).min(quota_bytes / 2),
+            has_lost_file: Notify::new(),
+            reserve_bytes: AtomicU64::new(0),
+            state: Mutex::new(state),
+        }))
     }
 
-    pub(crate) fn get_quota_bytes(&self) -> u64 {
-        self.quota_bytes
+    /// Returns whether the files outlive the process, as those of an ingest worker do.
+    pub(crate) fn is_durable(&self) -> bool {
+        self.is_durable
+    }
+
+    pub(crate) fn count_bytes(&self) -> u64 {
+        self.state.lock().partitions.values().map(|files| files.count_bytes()).sum()
+    }
+
+    /// Returns about the size to which retained changes can bring the files.
+    pub(crate) fn measure_capacity_bytes(&self) -> u64 {
+        let byte_count = self.count_bytes();
+        let reserve_bytes = self.reserve_bytes.load(Ordering::Relaxed)
+            + FilePurpose::RetainedChanges.compute_segment_reserve_bytes(byte_count);
+        let free_bytes = fs::measure_free_bytes(&self.path).unwrap_or(u64::MAX);
+        byte_count.saturating_add(free_bytes.saturating_sub(reserve_bytes)).min(self.quota_bytes)
     }
 
     pub(crate) fn set_reserve_bytes(&self, reserve_bytes: u64) {
@@ -88,82 +125,58 @@ impl HistoryDirectory {
         self.state.lock().partitions.get(&partition).cloned().unwrap_or_default()
     }
 
-    /// Appends `batches` to the file of `writer`, or to a new one. A [`FilePurpose::RetainedSnapshot`] with retractions
-    /// stands for several files of its source, so it may take the whole quota, as those did.
+    /// Appends `batches` to the file of `writer`, or to a new one.
     pub(super) async fn write_batches(
         self: &Arc<Self>,
         writer: Option<FileWriter>,
         batches: Vec<UpdateBatch>,
         purpose: FilePurpose,
     ) -> io::Result<FileWriter> {
-        let is_copy = purpose == FilePurpose::RetainedSnapshot;
         let directory = self.clone();
         run_file_job(move || {
             let added_bytes = count_batch_bytes(&batches);
-            let is_unconsolidated = writer.as_ref().is_some_and(|writer| writer.is_unconsolidated)
-                || (is_copy && batches.iter().any(|batch| batch.rows.iter().any(|(_, diff)| diff < 0)));
             let file_bytes = writer.as_ref().map_or(0, FileWriter::get_length) + added_bytes;
-            directory.check_space(file_bytes, added_bytes, is_unconsolidated, purpose)?;
+            directory.check_space(file_bytes, added_bytes, purpose)?;
             let mut writer = writer.map_or_else(|| FileWriter::create(&directory.path, directory.is_durable), Ok)?;
-            writer.is_unconsolidated = is_unconsolidated;
             writer.write_batches(batches).map(|()| writer)
         })
         .await
     }
 
-    /// Returns whether writing a file of `byte_count` would leave less than the free bytes that logs need.
+    /// Returns whether a file of `byte_count` would exceed the quota, or leave less than the free bytes that logs need.
     pub(super) fn lacks_space(&self, byte_count: u64, purpose: FilePurpose) -> bool {
-        self.find_exceeded_reserve(byte_count, byte_count, purpose).is_some()
+        self.check_space(byte_count, byte_count, purpose).is_err()
+    }
+
+    /// Returns whether the files and `pending_bytes` of changes are too small to be the reason for a full disk.
+    pub(super) fn is_negligible(&self, pending_bytes: u64) -> bool {
+        self.count_bytes() + pending_bytes <= HISTORY_FILE_BYTES as u64
+    }
+
+    /// Returns whether `pending_bytes` of retained changes that are in no file yet need the free bytes of the logs. They take
+    /// space twice: in a checkpoint, and in the next one or in a file.
+    pub(crate) fn is_reserve_reached(&self, pending_bytes: u64) -> bool {
+        self.find_exceeded_reserve(pending_bytes, 2 * pending_bytes, FilePurpose::RetainedChanges).is_some()
+            && !self.is_negligible(pending_bytes)
     }
 
     /// Returns the free bytes that logs need, if a file that grows by `added_bytes` to `file_bytes` would leave fewer.
     fn find_exceeded_reserve(&self, file_bytes: u64, added_bytes: u64, purpose: FilePurpose) -> Option<u64> {
-        let count_bytes =
-            || file_bytes + self.state.lock().partitions.values().map(|files| files.count_bytes()).sum::<u64>();
-        self.find_exceeded_share(count_bytes, added_bytes, purpose)
-    }
-
-    /// Fails if `archive` alone has the share of spills. It must then get no time that the other copies lack: the logs keep
-    /// only the changes of a view's inputs instead, which can be far smaller.
-    pub(super) fn check_view_share(&self, archive: PartitionId) -> io::Result<()> {
-        let reserve = self.find_exceeded_share(|| self.get_files(archive).count_bytes(), 0, FilePurpose::Spill);
-        reserve.map_or(Ok(()), |reserve_bytes| {
-            Err(io::Error::new(io::ErrorKind::StorageFull, self.describe_reserve(reserve_bytes)))
-        })
-    }
-
-    fn describe_reserve(&self, reserve_bytes: u64) -> String {
-        format!("the disk of {} has less than the {reserve_bytes} free bytes that logs need", self.path.display())
-    }
-
-    /// Like [`Self::find_exceeded_reserve`], for the files that `count_bytes` measures.
-    fn find_exceeded_share(
-        &self,
-        count_bytes: impl FnOnce() -> u64,
-        added_bytes: u64,
-        purpose: FilePurpose,
-    ) -> Option<u64> {
         let remaining_bytes = fs::measure_free_bytes(&self.path)?.saturating_sub(added_bytes);
         let add_checkpoints = |byte_count: u64| byte_count.saturating_add(self.reserve_bytes.load(Ordering::Relaxed));
-        if remaining_bytes >= add_checkpoints(compute_max_segment_reserve_bytes(self.quota_bytes)) {
+        if remaining_bytes >= add_checkpoints(MAX_SEGMENT_RESERVE_BYTES) {
             return None;
         }
-        let segment_bytes = purpose.compute_segment_reserve_bytes(count_bytes(), self.quota_bytes);
+        let segment_bytes = purpose.compute_segment_reserve_bytes(self.count_bytes() + file_bytes);
         Some(add_checkpoints(segment_bytes)).filter(|reserve| remaining_bytes < *reserve)
     }
 
-    fn check_space(
-        &self,
-        file_bytes: u64,
-        added_bytes: u64,
-        is_unconsolidated: bool,
-        purpose: FilePurpose,
-    ) -> io::Result<()> {
-        // A larger snapshot would be written again whenever a few changes had followed it.
-        let cause = if file_bytes > self.quota_bytes / if is_unconsolidated { 1 } else { 2 } {
-            format!("one file exceeds half of --history-quota-bytes={}", self.quota_bytes)
+    fn check_space(&self, file_bytes: u64, added_bytes: u64, purpose: FilePurpose) -> io::Result<()> {
+        let is_exempt = self.quota_bytes == u64::MAX || purpose == FilePurpose::RetainedSnapshot;
+        let cause = if file_bytes + if is_exempt { 0 } else { self.count_bytes() } > self.quota_bytes {
+            format!("the history files would exceed --history-quota-bytes={}", self.quota_bytes)
         } else if let Some(reserve_bytes) = self.find_exceeded_reserve(file_bytes, added_bytes, purpose) {
-            self.describe_reserve(reserve_bytes)
+            format!("the disk of {} has less than the {reserve_bytes} free bytes that logs need", self.path.display())
         } else {
             return Ok(());
         };
@@ -201,7 +214,7 @@ impl HistoryDirectory {
         if self.lacks_space(byte_count + merged.iter().map(|file| file.byte_count).sum::<u64>(), purpose) {
             merged.clear();
         }
-        let extent = Extent { lower: merged.first().map_or(after + 1, |file| file.extent.lower), upper: changes.upper };
+        let extent = Extent::new_changes(merged.first().map_or(after + 1, |file| file.extent.lower)..changes.upper);
         let parts = merged.iter().map(|file| (file.clone(), file.extent.lower..file.extent.upper));
         let (mut reader, mut batches) = (self.create_reader(parts.collect()), Vec::new());
         while let Some(earlier) = reader.read_block().await? {
@@ -218,12 +231,12 @@ impl HistoryDirectory {
         partition: PartitionId,
         timestamp: Timestamp,
         mut scan: Scan,
+        purpose: FilePurpose,
     ) -> io::Result<()> {
         let errors = UpdateBatch { timestamp, errors: scan.get_errors().to_vec(), ..UpdateBatch::default() };
-        let mut writer = self.write_batches(None, vec![errors], FilePurpose::Spill).await?;
+        let mut writer = self.write_batches(None, vec![errors], purpose).await?;
         for rows in &mut scan {
-            writer =
-                self.write_batches(Some(writer), vec![UpdateBatch::new(timestamp, rows)], FilePurpose::Spill).await?;
+            writer = self.write_batches(Some(writer), vec![UpdateBatch::new(timestamp, rows)], purpose).await?;
         }
         self.finish_file(writer, partition, Extent::new_snapshot(timestamp)).await
     }
@@ -258,9 +271,12 @@ impl HistoryDirectory {
 
     fn record_read_error(&self, file: &Arc<HistoryFile>, error: &io::Error) {
         tracing::error!(path = %file.path.display(), %error, "cannot read a history file");
-        if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) {
+        if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) {
+            return;
+        }
+        if !self.is_durable || matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) {
             self.discard_file(file);
-        } else if !matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) {
+        } else {
             self.state.lock().update_files(file.partition, |files| {
                 files.mark_unreadable(file);
                 Vec::new()
@@ -268,55 +284,71 @@ impl HistoryDirectory {
         }
     }
 
-    /// Stops using the damaged `file`. An archive then copies its times from a peer.
+    /// Stops using the damaged `file`. An archive then copies its times from a peer, and a view replays them.
     pub(super) fn discard_file(&self, file: &HistoryFile) {
         metrics::counter!("tidemark_history_corrupt_files_total").increment(1);
         fs::rename(&file.path, self.path.join(CORRUPT_FILE_NAME)).ok();
         self.state.lock().update_files(file.partition, |files| {
             files.record_loss();
+            if !self.is_durable && !planted::is_active("skipped-damaged-spill") {
+                files.damaged_upper = files.damaged_upper.max(files.get_upper());
+            }
             files.remove_files(|other| other.path == file.path)
         });
+        self.has_lost_file.notify_waiters();
     }
 
-    /// Removes what no hold needs, and then what exceeds the quota. `find_since` returns the time from which a partition
-    /// is held, and whether it is an archive. Returns the size of the remaining files.
-    ///
-    /// The quota omits the files that restores add in their `load_intervals`, for which their sources needed no space.
-    pub(crate) fn expire_files(
+    /// Waits until a file of `partition` is damaged, and calls `replay` with the last time that may be missing. From the
+    /// damage until `replay` returns, missing times count as unavailable and not as compacted.
+    pub(crate) async fn repair_next_damage<Replay: Future>(
         &self,
-        find_since: impl Fn(PartitionId) -> (Timestamp, bool),
-        load_intervals: &[Range<Timestamp>],
-    ) -> u64 {
+        partition: PartitionId,
+        replay: impl FnOnce(Timestamp) -> Replay,
+    ) {
+        let get_damage = |files: &FileSet| (files.damaged_upper, files.lost_file_count);
+        let damage = loop {
+            let has_lost_file = self.has_lost_file.notified();
+            let damage = get_damage(&self.get_files(partition));
+            if damage.0 > 0 {
+                break damage;
+            }
+            has_lost_file.await;
+        };
+        replay(damage.0 - 1).await;
+        if let Some(files) =
+            self.state.lock().partitions.get_mut(&partition).filter(|files| get_damage(files) == damage)
+        {
+            Arc::make_mut(files).damaged_upper = 0;
+        }
+    }
+
+    /// Removes what no hold needs, and then the oldest revocable files of the largest partitions above their limit.
+    pub(crate) fn expire_files(&self, find_retention: impl Fn(PartitionId) -> FileRetention) {
         let mut state = self.state.lock();
-        let mut usages = Vec::new();
+        let mut revocable_sizes = Vec::new();
         for partition in Vec::from_iter(state.partitions.keys().copied()) {
-            let (since, is_archive) = find_since(partition);
+            let FileRetention { since, is_archive, is_revocable } = find_retention(partition);
             state.update_files(partition, |files| {
-                // The times of a view that precede a gap are readable only from a snapshot.
-                let is_held = |interval: &Range<Timestamp>| interval.end - 1 > since;
+                // The times of a view that precede a gap are readable only from a snapshot, which a replay writes first.
+                let is_held = |interval: &std::ops::Range<Timestamp>| interval.end - 1 > since;
                 let has_held_snapshot = !self.is_durable && files.list_intervals().iter().any(is_held);
-                files.expire_files(since, is_archive || has_held_snapshot)
+                files.expire_files(since, is_archive || has_held_snapshot || files.damaged_upper > since)
             });
             let files = &state.partitions[&partition];
-            if !files.is_empty() {
-                usages.push((partition, is_archive, files.count_bytes()));
-            } else if files.truncated_since <= since {
+            if files.is_empty() && files.revoked_since.max(files.damaged_upper) <= since {
                 state.partitions.remove(&partition);
+            } else if is_revocable || planted::is_active("quota-deletes-archives") {
+                revocable_sizes.push((files.count_bytes(), partition));
             }
         }
-        loop {
-            let total_bytes = usages.iter().map(|(.., byte_count)| byte_count).sum();
-            let archives = usages.iter().filter(|(_, is_archive, _)| *is_archive);
-            let restore_bytes =
-                archives.map(|(partition, ..)| state.partitions[partition].count_restore_bytes(load_intervals));
-            if total_bytes <= self.quota_bytes || total_bytes - restore_bytes.sum::<u64>() <= self.quota_bytes {
-                return total_bytes;
-            }
-            // Archives cannot be computed again, so they go last.
-            let candidates = usages.iter_mut().filter(|(.., byte_count)| *byte_count > 0);
-            let largest = candidates.max_by_key(|(_, is_archive, byte_count)| (!is_archive, *byte_count));
-            let (partition, is_archive, byte_count) = largest.expect("some partition has files");
-            state.update_files(*partition, |files| truncate_files(files, *partition, *is_archive));
+        while revocable_sizes.iter().map(|(byte_count, _)| byte_count).sum::<u64>() > self.max_revocable_bytes
+            && let Some((byte_count, partition)) = revocable_sizes.iter_mut().max()
+        {
+            metrics::counter!("tidemark_hold_revocations_total").increment(1);
+            state.update_files(*partition, |files| {
+                files.revoked_since = files.find_next_expiry();
+                files.remove_files_before(files.revoked_since, false)
+            });
             *byte_count = state.partitions[partition].count_bytes();
         }
     }
@@ -338,20 +370,6 @@ impl HistoryDirectory {
         })
         .await;
     }
-}
-
-/// Removes and returns the oldest of `files`.
-fn truncate_files(files: &mut FileSet, partition: PartitionId, is_archive: bool) -> Vec<Arc<HistoryFile>> {
-    let since = files.find_next_expiry(is_archive);
-    files.truncated_since = since;
-    if is_archive {
-        metrics::counter!("tidemark_archive_truncations_total").increment(1);
-        let collection = partition.collection;
-        tracing::warn!(%collection, since, "dropped the oldest retained history; raise --history-quota-bytes");
-    } else {
-        metrics::counter!("tidemark_hold_revocations_total").increment(1);
-    }
-    files.remove_files_before(since, is_archive)
 }
 
 pub(crate) fn count_batch_bytes(batches: &[UpdateBatch]) -> u64 {

@@ -18,6 +18,8 @@ use tidemark_store::Changes;
 
 const FORMAT_VERSION: u32 = 2;
 const TRAILER_BYTES: u64 = 12;
+/// Follows the random number in the name of the file of an error interval.
+const ERROR_SUFFIX: &str = ".error";
 /// The unit of reading. A stream's credit covers a few of them.
 const BLOCK_BYTES: usize = 256 << 10;
 /// A durable file is synced after every so many bytes. One large sync would stall the syncs of the logs.
@@ -80,9 +82,10 @@ impl HistoryFile {
 
 fn parse_name(path: &Path) -> Option<(PartitionId, Extent)> {
     let parts: Vec<_> = path.file_name()?.to_str()?.strip_suffix(".history")?.split('-').collect();
-    let [collection, index, lower, upper, _] = parts[..] else { return None };
+    let [collection, index, lower, upper, nonce] = parts[..] else { return None };
     let partition = PartitionId::new(CollectionId(collection.parse().ok()?), index.parse().ok()?);
-    let extent = Extent { lower: lower.parse().ok()?, upper: upper.parse().ok()? };
+    let extent =
+        Extent { lower: lower.parse().ok()?, upper: upper.parse().ok()?, is_error: nonce.ends_with(ERROR_SUFFIX) };
     (extent.lower < extent.upper).then_some((partition, extent))
 }
 
@@ -96,8 +99,6 @@ pub(super) struct FileWriter {
     blocks: Vec<BlockEntry>,
     pending_batches: Vec<StoredBatch>,
     pending_bytes: usize,
-    /// Whether it is a copy that has retractions, and can therefore be larger than the rows that it sums to.
-    pub is_unconsolidated: bool,
 }
 
 impl FileWriter {
@@ -111,7 +112,6 @@ impl FileWriter {
             blocks: Vec::new(),
             pending_batches: Vec::new(),
             pending_bytes: 0,
-            is_unconsolidated: false,
         })
     }
 
@@ -156,15 +156,16 @@ impl FileWriter {
     }
 
     pub fn finish(mut self, partition: PartitionId, extent: Extent) -> io::Result<HistoryFile> {
-        let (Extent { lower, upper }, collection, index) = (extent, partition.collection.0, partition.index);
+        let (Extent { lower, upper, is_error }, collection, index) = (extent, partition.collection.0, partition.index);
         let blocks = std::mem::take(&mut self.blocks);
         let (length, checksum) = self.write_value(&Footer { collection, index, lower, upper, blocks })?;
         self.file.write_all([length, checksum, FORMAT_VERSION].map(u32::to_le_bytes).as_flattened())?;
         if self.is_durable {
             self.file.as_file().sync_data()?;
         }
+        let suffix = if is_error { ERROR_SUFFIX } else { "" };
         // A file with the same extent may still await its removal.
-        let name = format!("{collection}-{index}-{lower}-{upper}-{:08x}.history", rand::random::<u32>());
+        let name = format!("{collection}-{index}-{lower}-{upper}-{:08x}{suffix}.history", rand::random::<u32>());
         let path = self.directory.join(name);
         self.file.persist(&path)?;
         if self.is_durable {
@@ -188,7 +189,7 @@ impl FileReader {
         let file = File::open(&description.path)?;
         let Footer { collection, index, lower, upper, mut blocks } = read_footer(&file)?;
         let HistoryFile { partition, extent, .. } = *description;
-        if (collection, index, Extent { lower, upper }) != (partition.collection.0, partition.index, extent) {
+        if (collection, index, Extent { lower, upper, ..extent }) != (partition.collection.0, partition.index, extent) {
             return Err(build_corruption_error("its footer does not match its name"));
         }
         if !extent.is_snapshot() {
@@ -265,7 +266,7 @@ mod tests {
     fn write_file(directory: &Path, batches: &[UpdateBatch]) -> HistoryFile {
         let mut writer = FileWriter::create(directory, false).unwrap();
         writer.write_batches(batches.to_vec()).unwrap();
-        let file = writer.finish(PartitionId::new(CollectionId(7), 1), Extent { lower: 8, upper: 24 }).unwrap();
+        let file = writer.finish(PartitionId::new(CollectionId(7), 1), Extent::new_changes(8..24)).unwrap();
         HistoryFile::load_description(file.path).unwrap().unwrap()
     }
 

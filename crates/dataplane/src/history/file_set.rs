@@ -22,13 +22,16 @@ pub(super) fn count_part_bytes(parts: &[FilePart]) -> u64 {
     parts.iter().map(|(file, _)| file.byte_count).sum()
 }
 
-/// Both lists ascend in their uppers. No file of changes contains another, so their lowers ascend too.
+/// All lists ascend in their uppers. No file of changes or of an error contains another of its list, so their lowers ascend too.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct FileSet {
     snapshots: Vec<Arc<HistoryFile>>,
     changes: Vec<Arc<HistoryFile>>,
-    /// The quota has removed the times below this one.
-    pub(super) truncated_since: Timestamp,
+    errors: Vec<Arc<HistoryFile>>,
+    /// The holds on the spilled changes through this time were revoked.
+    pub(super) revoked_since: Timestamp,
+    /// If it is not 0, a damaged file has left a gap below this time, which the view's replica has yet to replay.
+    pub(super) damaged_upper: Timestamp,
     /// The number of files that were found damaged.
     pub(super) lost_file_count: u64,
     /// The files that the disk has failed to read. They may be intact, so they stay until another copy can replace them.
@@ -38,34 +41,26 @@ pub(crate) struct FileSet {
 }
 
 impl FileSet {
+    fn list_files(&self) -> impl Iterator<Item = &Arc<HistoryFile>> {
+        self.snapshots.iter().chain(&self.changes).chain(&self.errors)
+    }
+
     pub(super) fn is_empty(&self) -> bool {
-        self.snapshots.is_empty() && self.changes.is_empty()
+        self.list_files().next().is_none()
     }
 
     pub(super) fn count_bytes(&self) -> u64 {
-        self.snapshots.iter().chain(&self.changes).map(|file| file.byte_count).sum()
+        self.list_files().map(|file| file.byte_count).sum()
     }
 
-    /// Returns the size of the files with which the archive has started again in the `load_intervals` of restores, while
-    /// it has or expects files of their backups. They are the next snapshot, and whatever the load has added to it.
-    pub(super) fn count_restore_bytes(&self, load_intervals: &[Range<Timestamp>]) -> u64 {
-        let first_files = self.snapshots.first().into_iter().chain(self.changes.first());
-        let first_upper = first_files.map(|file| file.extent.upper).min();
-        let is_added_by = |extent: Extent, load: &Range<Timestamp>| match extent.is_snapshot() {
-            true => {
-                let timestamp = extent.get_last_timestamp();
-                load.contains(&timestamp) || self.find_next_snapshot(load.start - 1) == Some(timestamp)
-            }
-            false => load.contains(&extent.lower),
-        };
-        let loads = load_intervals.iter().filter(|load| first_upper <= Some(load.start) || load.end == Timestamp::MAX);
-        let files = self.snapshots.iter().chain(&self.changes);
-        files.filter(|file| loads.clone().any(|load| is_added_by(file.extent, load))).map(|file| file.byte_count).sum()
+    /// Returns the time after the last one of any file, or 0.
+    pub(super) fn get_upper(&self) -> Timestamp {
+        self.list_files().map(|file| file.extent.upper).max().unwrap_or(0)
     }
 
     /// Lists the files without keeping them on disk.
     pub(super) fn list_weak_files(&self) -> Vec<Weak<HistoryFile>> {
-        self.snapshots.iter().chain(&self.changes).map(Arc::downgrade).collect()
+        self.list_files().map(Arc::downgrade).collect()
     }
 
     /// Records that the disk has failed to read `file`. The first failure counts as a loss, which starts a comparison.
@@ -87,7 +82,7 @@ impl FileSet {
     }
 
     pub(super) fn list_unreadable_files(&self) -> Vec<Arc<HistoryFile>> {
-        self.snapshots.iter().chain(&self.changes).filter(|file| self.is_unreadable(file)).cloned().collect()
+        self.list_files().filter(|file| self.is_unreadable(file)).cloned().collect()
     }
 
     /// Like [`Self::list_intervals`], without the unreadable files.
@@ -102,7 +97,11 @@ impl FileSet {
         let contains = |outer: Extent, inner: Extent| {
             outer == inner || (!outer.is_snapshot() && outer.lower <= inner.lower && inner.upper <= outer.upper)
         };
-        let files = if file.extent.is_snapshot() { &mut self.snapshots } else { &mut self.changes };
+        let files = match file.extent {
+            extent if extent.is_snapshot() => &mut self.snapshots,
+            extent if extent.is_error => &mut self.errors,
+            _ => &mut self.changes,
+        };
         if files.iter().any(|other| other.extent != file.extent && contains(other.extent, file.extent)) {
             return vec![file];
         }
@@ -113,8 +112,21 @@ impl FileSet {
 
     /// Removes and returns the files that satisfy `is_removed`.
     pub(super) fn remove_files(&mut self, is_removed: impl Fn(&HistoryFile) -> bool) -> Vec<Arc<HistoryFile>> {
-        let snapshots = self.snapshots.extract_if(.., |file| is_removed(file));
-        snapshots.chain(self.changes.extract_if(.., |file| is_removed(file))).collect()
+        let lists = [&mut self.snapshots, &mut self.changes, &mut self.errors];
+        lists.into_iter().flat_map(|files| files.extract_if(.., |file| is_removed(file))).collect()
+    }
+
+    /// Returns the files of the error intervals that overlap `times`.
+    pub(super) fn find_error_files(&self, times: &Range<Timestamp>) -> &[Arc<HistoryFile>] {
+        let later_files = &self.errors[self.errors.partition_point(|file| file.extent.upper <= times.start)..];
+        &later_files[..later_files.partition_point(|file| file.extent.lower < times.end)]
+    }
+
+    /// Returns whether each of `times` is in an error interval.
+    pub(super) fn has_errors_throughout(&self, times: &Range<Timestamp>) -> bool {
+        let mut extents = self.find_error_files(times).iter().map(|file| file.extent);
+        extents.try_fold(times.start, |upper, extent| (extent.lower <= upper).then_some(extent.upper))
+            >= Some(times.end)
     }
 
     /// Lists consecutive changes from `lower` up to the first missing time.
@@ -230,11 +242,9 @@ impl FileSet {
         })
     }
 
-    /// Returns the least since at which [`Self::remove_files_before`] removes a file. The set must not be empty.
-    pub(super) fn find_next_expiry(&self, is_archive: bool) -> Timestamp {
-        let boundary = if is_archive { self.snapshots.get(1) } else { self.changes.first() };
-        let upper = self.snapshots.last().into_iter().chain(self.changes.last()).map(|file| file.extent.upper).max();
-        boundary.map(|file| file.extent.get_last_timestamp()).or(upper).expect("the set has a file")
+    /// Returns the least since at which a spill expires, or else all files do.
+    pub(super) fn find_next_expiry(&self) -> Timestamp {
+        self.changes.first().map_or_else(|| self.get_upper(), |file| file.extent.get_last_timestamp())
     }
 }
 
@@ -261,7 +271,7 @@ mod tests {
                 let lower = random.random_range(1..END - 10);
                 let extent = match random.random_bool(0.2) {
                     true => Extent::new_snapshot(lower),
-                    false => Extent { lower, upper: lower + random.random_range(1..10) },
+                    false => Extent::new_changes(lower..lower + random.random_range(1..10)),
                 };
                 extents.push(extent);
                 add_file(&mut files, extent, 1);
@@ -281,10 +291,9 @@ mod tests {
             let since = random.random_range(0..END);
             files.expire_files(since, true);
             assert!((since..END).all(|time| files.find_contents(time).is_some() == is_readable(time)), "seed {seed}");
-            let is_archive = random.random();
             while !files.is_empty() {
-                let since = files.find_next_expiry(is_archive);
-                assert!(!files.remove_files_before(since, is_archive).is_empty(), "seed {seed}");
+                let since = files.find_next_expiry();
+                assert!(!files.remove_files_before(since, false).is_empty(), "seed {seed}");
             }
         }
     }
@@ -293,7 +302,7 @@ mod tests {
     fn expiry_during_an_upload_in_any_order_keeps_every_retained_time() {
         for seed in 0..500 {
             let (mut random, mut files) = (StdRng::seed_from_u64(seed), FileSet::default());
-            let changes = (2..END - 2).step_by(4).map(|lower| Extent { lower, upper: lower + 4 });
+            let changes = (2..END - 2).step_by(4).map(|lower| Extent::new_changes(lower..lower + 4));
             let mut extents = Vec::from_iter([1, 21, 41].map(Extent::new_snapshot).into_iter().chain(changes));
             rand::seq::SliceRandom::shuffle(&mut extents[..], &mut random);
             let mut since = random.random_range(1..30);
@@ -309,17 +318,19 @@ mod tests {
     }
 
     #[test]
-    fn the_files_of_a_load_are_exempt_until_the_restored_history_is_gone() {
-        let (mut files, incomplete, finished) = (FileSet::default(), 10..Timestamp::MAX, 10..20);
-        add_file(&mut files, Extent::new_snapshot(14), 100);
-        add_file(&mut files, Extent { lower: 15, upper: 20 }, 10);
-        assert_eq!(files.count_restore_bytes(&[incomplete]), 110);
-        add_file(&mut files, Extent::new_snapshot(5), 1000);
-        add_file(&mut files, Extent { lower: 20, upper: 30 }, 1);
-        add_file(&mut files, Extent::new_snapshot(29), 2);
-        assert_eq!(files.count_restore_bytes(std::slice::from_ref(&finished)), 110);
-        files.expire_files(14, true);
-        assert_eq!(files.count_restore_bytes(&[finished]), 0);
+    fn error_intervals_cover_only_their_own_times_and_state_no_changes() {
+        let mut files = FileSet::default();
+        add_file(&mut files, Extent::new_snapshot(9), 1);
+        for times in [10..12, 10..20, 20..25, 26..30] {
+            add_file(&mut files, Extent { is_error: true, ..Extent::new_changes(times) }, 1);
+        }
+        assert_eq!(files.count_bytes(), 4);
+        assert!(files.find_contents(10).is_none());
+        for (times, expected) in
+            [(10..25, true), (26..27, true), (5..5, true), (9..12, false), (10..26, false), (24..28, false)]
+        {
+            assert_eq!(files.has_errors_throughout(&times), expected, "{times:?}");
+        }
     }
 
     #[test]
@@ -328,7 +339,7 @@ mod tests {
         for lower in 1..=100_000 {
             let merged = files.choose_merged_files(lower, 1000);
             let byte_count = 1000 + merged.iter().map(|file| file.byte_count).sum::<u64>();
-            let extent = Extent { lower: merged.first().map_or(lower, |file| file.extent.lower), upper: lower + 1 };
+            let extent = Extent::new_changes(merged.first().map_or(lower, |file| file.extent.lower)..lower + 1);
             add_file(&mut files, extent, byte_count);
             written_bytes += byte_count;
         }

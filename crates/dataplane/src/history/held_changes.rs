@@ -13,7 +13,7 @@ use tidemark_timeline::HoldKind;
 use tokio::sync::Semaphore;
 
 use super::FilePurpose;
-use super::archiver::{COPY_INTERVAL, record_copy_error, wait_for_next_copy};
+use super::archiver::{COPY_INTERVAL, find_missing_bytes, record_copy_error, wait_for_next_copy};
 use super::completeness::{Completeness, Peers};
 use super::copier::fetch_file_changes;
 use crate::host::{HostState, Replica};
@@ -70,7 +70,7 @@ pub(super) async fn copy_held_changes(
     let mut interval = COPY_INTERVAL;
     loop {
         let (slot, peers) = (slots.acquire().await, Peers::list(&host, replica.id));
-        let was_full = host.history.lacks_space(0, FilePurpose::RetainedChanges);
+        let missing_bytes = find_missing_bytes(&host.history);
         let mut result = copy_changes_after(&host, &replica, &peers, get_held_since(&host, &replica)).await;
         if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Refusal::Compacted { .. }))) {
             let since = get_held_since(&host, &replica).saturating_add(EXPIRY_MARGIN_MS);
@@ -93,7 +93,7 @@ pub(super) async fn copy_held_changes(
         wait_for_next_copy(
             &host.history,
             if has_disk_failed { interval.get_delay() } else { BACKGROUND_INTERVAL },
-            was_full,
+            missing_bytes,
         )
         .await;
     }
@@ -109,7 +109,7 @@ async fn copy_changes_after(
     let (client, mut is_complete) = (&host.history_client, true);
     loop {
         let (memory_since, files) = (replica.store.get_since(), host.history.get_files(replica.id));
-        cursor = cursor.max(files.truncated_since);
+        cursor = cursor.max(files.revoked_since);
         if cursor >= memory_since {
             return Ok(is_complete);
         }

@@ -12,19 +12,24 @@
 //! is refused. Files only state what a replica has computed, so they may overlap and may come from any node. Two builds
 //! of the server can evaluate a view differently, so the archive of a view continues with the changes of another
 //! process only after a snapshot of that process, or if its contents at that time are equal.
+//!
+//! An archive advances only over rows, a stored error interval, or times that no input has. Until then its hold keeps the
+//! changes of the inputs, and no limit revokes that hold: a worker without space refuses writes instead. A replica that
+//! has lost a file reports no span until it has replayed those times.
 
 mod archiver;
 mod completeness;
 mod copier;
 mod directory;
+mod error_intervals;
 mod file;
 mod file_set;
+mod gap_proof;
 mod held_changes;
 mod reader;
 mod server;
 mod space;
 mod supervisor;
-mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -33,7 +38,7 @@ use tidemark_runtime::pool::{self, Priority};
 
 pub use copier::{ArchiveCopier, compute_batch_checksum, compute_checksum, upload_file};
 pub use directory::HistoryDirectory;
-pub(crate) use directory::count_batch_bytes;
+pub(crate) use directory::{FileRetention, count_batch_bytes};
 pub use file::HistoryFile;
 pub(crate) use reader::ReadLimits;
 pub(crate) use server::HistoryServer;

@@ -97,6 +97,8 @@ fn build_refusal(files: &FileSet, timestamp: Timestamp, miss: &MemoryMiss) -> Re
     if let Some(replica) = miss.restoring_replica {
         replica.record_requested_time(timestamp);
         return Refusal::Unavailable;
+    } else if timestamp < files.damaged_upper {
+        return Refusal::Unavailable;
     }
     let next_snapshot = files.find_next_snapshot(timestamp).unwrap_or(Timestamp::MAX);
     Refusal::Compacted { since: files.extend_since(miss.since).min(next_snapshot) }
@@ -125,9 +127,29 @@ impl HostState {
         timestamp: Timestamp,
         selection: Selection,
     ) -> Result<Scan, Refusal> {
+        let open_archived = |since| self.open_archived_scan(replica.id, timestamp, &selection, since);
         let local_result = self.open_local_scan(replica.id, Some(replica), timestamp, &selection).await;
-        let Err(Refusal::Compacted { since }) = local_result else { return local_result };
-        self.open_archived_scan(replica.id, timestamp, &selection, since).await
+        self.fall_back_to_archive(replica, timestamp, local_result, open_archived).await
+    }
+
+    /// Returns `local_result`, or calls `read_archive` with the local since if `replica` will never have `timestamp`.
+    async fn fall_back_to_archive<T, Read: Future<Output = Result<T, Refusal>>>(
+        &self,
+        replica: &Replica,
+        timestamp: Timestamp,
+        local_result: Result<T, Refusal>,
+        read_archive: impl FnOnce(Timestamp) -> Read,
+    ) -> Result<T, Refusal> {
+        let get_since =
+            || replica.store.get_since().min(self.cluster.compaction.borrow().get_partition_since(replica.id));
+        match local_result {
+            Err(Refusal::Compacted { since }) => Box::pin(read_archive(since)).await,
+            // A replay can take any time, so the times before it must not wait for it.
+            Err(Refusal::Unavailable) if timestamp < get_since() => {
+                Box::pin(read_archive(Timestamp::MAX)).await.map_err(|_| Refusal::Unavailable)
+            }
+            result => result,
+        }
     }
 
     /// Like [`Self::open_scan`], from the other copies of the archive of `partition`. This worker can read from `since`.
@@ -157,8 +179,9 @@ impl HostState {
         limit_bytes: usize,
     ) -> Result<Changes, Refusal> {
         let local_result = self.read_local_changes(replica.id, Some(replica), after, limit_bytes).await;
-        let Err(Refusal::Compacted { since }) = local_result else { return local_result };
-        Box::pin(self.ask_archivers(replica.id, since, |source| self.history_client.fetch_changes(source, after))).await
+        let fetch_changes = |source| self.history_client.fetch_changes(source, after);
+        let read_archive = |since| self.ask_archivers(replica.id, since, fetch_changes);
+        self.fall_back_to_archive(replica, after, local_result, read_archive).await
     }
 
     /// Returns the first success of `fetch` on the other copies of the archive of `partition`. This worker can read

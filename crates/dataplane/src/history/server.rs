@@ -109,6 +109,10 @@ impl HistoryServer {
             HistoryOperation::GetComparedUpper => {
                 Ok(HistoryReply::ComparedUpper(host.history.get_files(partition).compared_upper))
             }
+            HistoryOperation::ListErrorIntervals(times) => {
+                let intervals = host.history.read_error_intervals(partition, times).await;
+                intervals.map(HistoryReply::ErrorIntervals).map_err(|_| Refusal::Unavailable)
+            }
             HistoryOperation::ContinueScan(cursor) => match server.remove_cursor(cursor)? {
                 Cursor::Scan(scan, timestamp) => server.continue_scan(scan, timestamp, Vec::new()).await,
                 Cursor::Snapshot(reader, sign, scan, timestamp) => {
@@ -130,32 +134,41 @@ impl HistoryServer {
         from: Timestamp,
     ) -> Result<Option<HistorySpan>, Refusal> {
         let metadata = host.cluster.get_metadata();
-        let live_span = match replica {
-            Some(replica) => self.find_live_span(host, replica, from),
+        // The files are listed last, so they have what has left memory. Both spans need the same list to miss no damage.
+        let memory_read =
+            replica.map(|replica| (replica, replica.read_store(|store| store.get_changes(from, 0)).err()));
+        let files = host.history.get_files(partition);
+        let live_span = match memory_read {
+            Some((replica, refusal)) => self.find_live_span(&files, replica, from, refusal),
             // The replica may have the time once it is registered.
             None if metadata.get_replicas(partition).contains(&host.cluster.node_id) => Err(Refusal::Unavailable),
             None if metadata.is_archiver(host.cluster.node_id, partition) => Ok(None),
             None => Err(Refusal::Unavailable),
         };
-        let archived_span = self.find_archived_span(&host.history.get_files(partition), from);
+        let archived_span = self.find_archived_span(&files, from);
         if live_span.is_err() && archived_span.is_some_and(|span| span.since == from) {
             return Ok(archived_span);
         }
         Ok(live_span?.into_iter().chain(archived_span).min_by_key(|span| span.since))
     }
 
+    /// `refusal` is the reason, if the memory of `replica` lacks the changes after `from`.
     fn find_live_span(
         &self,
-        host: &HostState,
+        files: &FileSet,
         replica: &Replica,
         from: Timestamp,
+        refusal: Option<Refusal>,
     ) -> Result<Option<HistorySpan>, Refusal> {
-        let since = match replica.read_store(|store| store.get_changes(from, 0)) {
+        let since = match refusal {
             _ if !replica.store.is_hydrated() => return Err(Refusal::Unavailable),
-            Ok(_) => from,
-            Err(Refusal::Compacted { since }) => host.history.get_files(replica.id).extend_since(since).max(from),
-            Err(refusal) => return Err(refusal),
+            None => from,
+            Some(Refusal::Compacted { since }) => files.extend_since(since).max(from),
+            Some(refusal) => return Err(refusal),
         };
+        if from < since.min(files.damaged_upper) {
+            return Err(Refusal::Unavailable);
+        }
         let upper = replica.store.get_upper();
         let span = HistorySpan { since, upper, is_live: true, has_snapshot: false, process_nonce: self.process_nonce };
         Ok((upper > from + 1).then_some(span))

@@ -1,6 +1,7 @@
 //! Runs the tasks that copy history to an ingest worker, and reports for which logs they have caught up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use tidemark_catalog::metadata::Metadata;
@@ -23,6 +24,7 @@ const MAX_CONCURRENT_COPIES: usize = 4;
 #[derive(Default)]
 struct RunningCopy {
     completeness: Arc<Completeness>,
+    is_full: Arc<AtomicBool>,
     task: JoinSet<()>,
 }
 
@@ -87,13 +89,15 @@ impl Supervisor {
                     archive,
                     self.slots.clone(),
                     copy.completeness.clone(),
+                    copy.is_full.clone(),
                     is_new,
                 ));
                 copy
             });
         }
         let describe_copy = |(archive, copy): (&PartitionId, &RunningCopy)| {
-            (*archive, build_status(host, *archive, copy.completeness.is_complete(host, *archive)))
+            let is_full = copy.is_full.load(Ordering::Relaxed);
+            (*archive, build_status(host, *archive, copy.completeness.is_complete(host, *archive), is_full))
         };
         self.archives.iter().map(describe_copy).collect()
     }

@@ -78,7 +78,7 @@ async fn the_wait_after_a_failed_copy_ends_early_only_when_a_full_disk_gets_spac
         directory.set_reserve_bytes(u64::MAX);
         let started_at = tokio::time::Instant::now();
         let wait = async {
-            archiver::wait_for_next_copy(&directory, Duration::from_secs(80), was_full).await;
+            archiver::wait_for_next_copy(&directory, Duration::from_secs(80), was_full.then_some(0)).await;
             started_at.elapsed().as_secs()
         };
         let free_space = async {
@@ -99,7 +99,7 @@ async fn a_verification_cannot_open_a_file_whose_deletion_has_started() {
     }
     let listed_files = directory.get_files(PARTITION).list_weak_files();
     let open_file = listed_files[0].upgrade().unwrap();
-    directory.expire_files(|_| (u64::MAX, false), &[]);
+    directory.expire_files(|_| FileRetention { since: u64::MAX, is_archive: false, is_revocable: true });
     let count_readable_files = async { listed_files.iter().filter_map(std::sync::Weak::upgrade).count() };
     assert_eq!(tokio::join!(biased; directory.delete_obsolete_files(), count_readable_files).1, 1);
     assert_eq!(tidemark_runtime::fs::list_directory(path.path()).unwrap(), std::slice::from_ref(&open_file.path));

@@ -1,7 +1,7 @@
 //! Decides what leaves memory above the history budget. It does no I/O.
 //!
 //! Changes can move to disk, and row versions cannot. So versions may take most of the budget before a hold is revoked,
-//! and changes are revoked only if the disk does not take them.
+//! and changes are revoked only if the disk does not take them and no archive needs them.
 
 use tidemark_repr::Timestamp;
 use tidemark_store::SnapshotBytes;

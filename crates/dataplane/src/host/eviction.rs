@@ -73,7 +73,8 @@ impl Eviction {
             {
                 required_bytes = required_bytes.saturating_sub(count_batch_bytes(&changes.batches) as usize);
                 let last_timestamp = changes.upper - 1;
-                host.history.write_changes(replica.id, since, changes, FilePurpose::Spill).await?;
+                let purpose = FilePurpose::for_replica(replica.id, &self.compaction);
+                host.history.write_changes(replica.id, since, changes, purpose).await?;
                 replica.evict_changes(last_timestamp);
                 metrics::counter!("tidemark_history_spills_total").increment(1);
             }
@@ -81,16 +82,14 @@ impl Eviction {
         Ok(())
     }
 
-    /// Revokes the holds on the oldest changes of the largest changelogs. Those of archives leave a gap in retained
-    /// history, so `archive_tolerance_bytes` of the `required_bytes` may stay. Returns whether the others did not suffice.
-    pub fn revoke_changes(&self, required_bytes: usize, archive_tolerance_bytes: usize) -> bool {
+    /// Revokes the holds on the oldest changes of the largest changelogs. Those of archives stay.
+    /// Returns whether that has freed less than `required_bytes`.
+    pub fn revoke_changes(&self, required_bytes: usize) -> bool {
         let find_archive_hold = |replica: &Replica| {
             self.compaction.find_hold(HoldKind::Archive, replica.id.collection).unwrap_or(Timestamp::MAX)
         };
-        let (required_bytes, first_count) = self.drop_changes(required_bytes, find_archive_hold);
-        let (_, second_count) =
-            self.drop_changes(required_bytes.saturating_sub(archive_tolerance_bytes), |_| Timestamp::MAX);
-        record_revocations(first_count + second_count);
+        let (required_bytes, replica_count) = self.drop_changes(required_bytes, find_archive_hold);
+        record_revocations(replica_count);
         required_bytes > 0
     }
 

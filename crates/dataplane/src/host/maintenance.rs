@@ -1,4 +1,4 @@
-//! The rounds that compact, build indexes, and keep history within its budget and its quota.
+//! The rounds that compact, build indexes, and keep history within its budget.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::budget::HistoryUsage;
 use super::eviction::Eviction;
 use super::{HostState, Replica};
+use crate::history::{FilePurpose, FileRetention};
 
 /// Indexes are checked against the catalog at least this often, which drops those that were in use.
 const INDEX_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -36,8 +37,7 @@ pub(super) async fn maintain_replicas(host: Arc<HostState>) {
 
 /// Runs until it is dropped.
 pub(super) async fn maintain_files(host: Arc<HostState>) {
-    metrics::gauge!("tidemark_history_quota_bytes").set(host.history.get_quota_bytes() as f64);
-    // An alert on an increase needs a sample before it.
+    // An alert on an increase needs a sample before it. Truncations stay 0, but a sum with a missing series never fires.
     for name in [
         "tidemark_archive_truncations_total",
         "tidemark_history_write_failures_total",
@@ -46,23 +46,23 @@ pub(super) async fn maintain_files(host: Arc<HostState>) {
         metrics::counter!(name).increment(0);
     }
     loop {
-        let load_intervals = host.cluster.get_metadata().catalog.list_load_intervals();
-        let file_bytes = host.history.expire_files(|partition| find_file_since(&host, partition), &load_intervals);
-        metrics::gauge!("tidemark_history_file_bytes").set(file_bytes as f64);
+        host.history.expire_files(|partition| find_file_retention(&host, partition));
+        metrics::gauge!("tidemark_history_file_bytes").set(host.history.count_bytes() as f64);
+        metrics::gauge!("tidemark_history_quota_bytes").set(host.history.measure_capacity_bytes() as f64);
         host.history_server.expire_cursors();
         host.history.delete_obsolete_files().await;
         tokio::time::sleep(BACKGROUND_INTERVAL).await;
     }
 }
 
-/// Returns the time from which the files of `partition` are held, and whether they are an archive.
-fn find_file_since(host: &HostState, partition: PartitionId) -> (Timestamp, bool) {
+fn find_file_retention(host: &HostState, partition: PartitionId) -> FileRetention {
     // The metadata is read last, so it is at least as recent as the holds.
     let compaction = host.cluster.compaction.borrow().clone();
     let metadata = host.cluster.get_metadata();
     if compaction.get_index_since() == 0 || metadata.is_archiver(host.cluster.node_id, partition) {
         let is_known = compaction.find_hold(HoldKind::Retention, partition.collection).is_some();
-        return (if is_known { compaction.get_since(partition.collection) } else { 0 }, true);
+        let since = if is_known { compaction.get_since(partition.collection) } else { 0 };
+        return FileRetention { since, is_archive: true, is_revocable: false };
     }
     // A restoration writes a snapshot before the changes that make it useful.
     let since = host.replicas.load().get(&partition).map(|replica| {
@@ -72,7 +72,20 @@ fn find_file_since(host: &HostState, partition: PartitionId) -> (Timestamp, bool
         first_snapshot.map_or(since, |timestamp| since.min(timestamp.saturating_sub(1)))
     });
     let is_dropped = metadata.catalog.get_item(partition.collection).is_none();
-    (if is_dropped { Timestamp::MAX } else { since.unwrap_or(compaction.get_partition_since(partition)) }, false)
+    FileRetention {
+        since: if is_dropped { Timestamp::MAX } else { since.unwrap_or(compaction.get_partition_since(partition)) },
+        is_archive: false,
+        is_revocable: FilePurpose::for_replica(partition, &compaction) == FilePurpose::Spill,
+    }
+}
+
+/// Returns the size of the changes that retained history depends on, and that no file of this worker has.
+fn count_pending_bytes(host: &HostState, replicas: &[Arc<Replica>], compaction: &Compaction) -> u64 {
+    let count_bytes = |replica: &Arc<Replica>| {
+        let since = compaction.find_hold(HoldKind::Archive, replica.id.collection)?.max(replica.store.get_since());
+        Some(replica.store.count_change_bytes_after(host.history.get_files(replica.id).extend_through(since)) as u64)
+    };
+    replicas.iter().filter_map(count_bytes).sum()
 }
 
 #[derive(Default)]
@@ -99,9 +112,13 @@ impl Maintenance {
         self.compact_replicas(host, &replicas, &compaction);
         self.tolerated_bytes += replicas.iter().map(|replica| replica.take_initial_change_bytes()).sum::<usize>();
         self.tolerated_bytes = self.tolerated_bytes.min(self.usage.count_excess_change_bytes());
-        let is_backlog_full =
-            self.usage.is_above_budget() && self.evict_history(host, Eviction::new(replicas.clone(), compaction));
-        host.is_archive_backlog_full.store(is_backlog_full, Ordering::Relaxed);
+        let is_backlog_full = self.usage.is_above_budget()
+            && self.evict_history(host, Eviction::new(replicas.clone(), compaction.clone()));
+        // The size of all changes is an upper bound that needs no scan.
+        let is_disk_full = host.history.is_durable()
+            && host.history.is_reserve_reached(self.usage.changelog_bytes as u64)
+            && host.history.is_reserve_reached(count_pending_bytes(host, &replicas, &compaction));
+        host.is_history_full.store(is_backlog_full || is_disk_full, Ordering::Relaxed);
         let mut building: Vec<_> = replicas.iter().collect();
         loop {
             building.retain(|replica| !replica.store.build_indexes(INDEX_BUILD_ENTRY_COUNT));
@@ -144,7 +161,9 @@ impl Maintenance {
         metrics::gauge!("tidemark_live_bytes").set(live_bytes as f64);
         metrics::gauge!("tidemark_history_budget_bytes").set(usage.budget_bytes as f64);
         metrics::gauge!("tidemark_history_bytes").set((usage.changelog_bytes + usage.version_bytes) as f64);
-        host.history.set_reserve_bytes(LOG_RESERVE_FACTOR * live_bytes as u64);
+        if host.history.is_durable() {
+            host.history.set_reserve_bytes(LOG_RESERVE_FACTOR * live_bytes as u64);
+        }
         self.usage = usage;
     }
 
@@ -154,7 +173,7 @@ impl Maintenance {
         if let Err(error) = &result {
             metrics::counter!("tidemark_history_write_failures_total").increment(1);
             if !self.has_spill_failed {
-                tracing::warn!(%error, "cannot move history to disk; holds are revoked if it keeps growing");
+                tracing::warn!(%error, "cannot move history to disk; if it keeps growing, holds are revoked or writes are refused");
             }
         }
         self.has_spill_failed = result.is_err();
@@ -174,7 +193,6 @@ impl Maintenance {
         }
         // A restart on a full disk must not admit another backlog.
         let ignored_bytes = if self.has_spill_failed { 0 } else { self.tolerated_bytes };
-        let archive_tolerance_bytes = self.usage.get_backlog_limit_bytes() + self.tolerated_bytes - ignored_bytes;
-        overdue_bytes > ignored_bytes && eviction.revoke_changes(overdue_bytes - ignored_bytes, archive_tolerance_bytes)
+        overdue_bytes > ignored_bytes && eviction.revoke_changes(overdue_bytes - ignored_bytes)
     }
 }

@@ -45,9 +45,6 @@ use crate::{peek, stream};
 /// placement before its worker does.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// By default, history may take this fraction of its file system.
-const DEFAULT_QUOTA_DIVISOR: u64 = 4;
-
 /// The limits of a [`PartitionHost`].
 #[derive(Clone, Debug, clap::Args)]
 pub struct HostConfig {
@@ -55,8 +52,8 @@ pub struct HostConfig {
     /// keep the most row versions lose their holds.
     #[arg(long, env = "TIDEMARK_HISTORY_BUDGET_BYTES", default_value_t = Self::default().history_budget_bytes)]
     pub history_budget_bytes: usize,
-    /// Bytes of history that a worker keeps on disk. Past it, the oldest history of the largest collection is
-    /// dropped [default: a quarter of the file system].
+    /// Bytes of history that a worker keeps on disk. Past it, writes that retained history depends on are refused
+    /// [default: the space that the logs do not need].
     #[arg(long, env = "TIDEMARK_HISTORY_QUOTA_BYTES")]
     pub history_quota_bytes: Option<u64>,
     /// Peeks that may wait for a timestamp or for a scan thread on a worker. Further ones fail.
@@ -100,11 +97,19 @@ pub(crate) struct HostState {
     pub read_limits: ReadLimits,
     /// See [`PartitionHost::has_complete_history`].
     pub complete_logs: Mutex<BTreeSet<LogId>>,
-    /// See [`PartitionHost::check_history_space`].
-    is_archive_backlog_full: AtomicBool,
+    is_history_full: AtomicBool,
 }
 
 impl HostState {
+    /// Returns whether this worker has no space for further changes that retained history depends on.
+    pub fn is_history_full(&self) -> bool {
+        self.is_history_full.load(Ordering::Relaxed)
+    }
+
+    fn choose_file_purpose(&self, partition: PartitionId) -> FilePurpose {
+        FilePurpose::for_replica(partition, &self.cluster.compaction.borrow())
+    }
+
     pub async fn wait_for_replica(&self, partition: PartitionId) -> Result<Arc<Replica>, Refusal> {
         let registration = async {
             loop {
@@ -177,7 +182,7 @@ impl PartitionHost {
             history_server: HistoryServer::new(),
             read_limits: ReadLimits::new(config.history_budget_bytes),
             complete_logs: Mutex::default(),
-            is_archive_backlog_full: AtomicBool::new(false),
+            is_history_full: AtomicBool::new(false),
             config,
         });
         let network = &state.cluster.network;
@@ -263,7 +268,7 @@ impl PartitionHost {
     /// Writes `changes` of the partition `id`, which follow `after`, to a file. They are readable once files or the
     /// changelog have all later ones.
     pub async fn spill_changes(&self, id: PartitionId, after: Timestamp, changes: Changes) -> std::io::Result<()> {
-        self.state.history.write_changes(id, after, changes, FilePurpose::Spill).await
+        self.state.history.write_changes(id, after, changes, self.state.choose_file_purpose(id)).await
     }
 
     /// Ends the write delay of the streams. Call it before reporting an upper, so that their consumers have
@@ -279,24 +284,24 @@ impl PartitionHost {
         self.state.complete_logs.lock().contains(&log)
     }
 
-    /// Returns whether the view `partition` must compute no further change, because this worker would have to drop one that
+    /// Returns whether the view `partition` must compute no further change, because this worker has no space for one that
     /// retained history depends on. A view with less than a file of changes continues, which lets its inputs free theirs.
     pub fn is_history_backlog_full(&self, partition: &HostedPartition) -> bool {
-        self.check_history_space([partition.replica.id.collection].into_iter()).is_err()
-            && !partition.replica.id.is_copy()
+        self.state.is_history_full()
+            && self.state.choose_file_purpose(partition.replica.id) != FilePurpose::Spill
             && partition.get_store().get_stats().changelog_bytes > crate::HISTORY_FILE_BYTES
     }
 
-    /// Fails with 53100 if retained history depends on one of `tables`, and this worker could not keep further changes.
+    /// Fails with 53100 if retained history depends on one of `tables`, and this worker or the archive has no space for it.
     pub fn check_history_space(&self, mut tables: impl Iterator<Item = CollectionId>) -> SqlResult<()> {
-        let is_retained = |table| self.state.cluster.compaction.borrow().find_hold(HoldKind::Archive, table).is_some();
-        if !self.state.is_archive_backlog_full.load(Ordering::Relaxed) || !tables.any(is_retained) {
+        let kind = if self.state.is_history_full() { HoldKind::Archive } else { HoldKind::FullArchive };
+        let compaction = self.state.cluster.compaction.borrow();
+        if tables.all(|table| compaction.find_hold(kind, table).is_none()) {
             return Ok(());
         }
-        let error =
-            SqlError::new(SqlState::DISK_FULL, "cannot append to the log: retained history cannot be written to disk");
-        Err(error
-            .with_hint("Free disk space on the ingest workers, raise --history-quota-bytes, or reset RETAIN HISTORY."))
+        Err(SqlError::new(SqlState::DISK_FULL, "cannot append to the log: retained history cannot be written to disk")
+            .with_detail("The table, or a view that reads it, has RETAIN HISTORY. See tidemark.archives.")
+            .with_hint("Free disk space on the ingest workers, shorten RETAIN HISTORY, or raise --history-quota-bytes if it is set."))
     }
 
     /// Returns the state of every registered partition.
@@ -311,9 +316,7 @@ fn open_history_directory(
     is_durable: bool,
 ) -> std::io::Result<Arc<HistoryDirectory>> {
     fs::create_private_directory(path)?;
-    let default_quota_bytes =
-        fs::measure_total_bytes(path).map_or(u64::MAX, |total_bytes| total_bytes / DEFAULT_QUOTA_DIVISOR);
-    HistoryDirectory::open(path.into(), is_durable, config.history_quota_bytes.unwrap_or(default_quota_bytes))
+    HistoryDirectory::open(path.into(), is_durable, config.history_quota_bytes.unwrap_or(u64::MAX))
 }
 
 async fn accept_connections<Out: Message, In: Message, Serve: Future<Output = ()> + Send + 'static>(

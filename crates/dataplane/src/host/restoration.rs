@@ -1,8 +1,11 @@
 //! What the restoration of a rebuilt view's history needs besides [`PartitionHost::spill_changes`].
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use tidemark_repr::{PartitionId, Timestamp};
+use tidemark_client::HistorySource;
+use tidemark_protocol::history::ErrorInterval;
+use tidemark_repr::{CollectionId, PartitionId, Timestamp};
 use tidemark_store::{Partition, Selection};
 
 use super::{HostedPartition, PartitionHost, SnapshotRequests};
@@ -17,7 +20,38 @@ impl PartitionHost {
         timestamp: Timestamp,
     ) -> std::io::Result<()> {
         let scan = store.scan(timestamp, Selection::All).expect("the store is readable at `timestamp`");
-        self.state.history.write_snapshot(id, timestamp, scan).await
+        self.state.history.write_snapshot(id, timestamp, scan, self.state.choose_file_purpose(id)).await
+    }
+
+    /// Writes `interval` to a file of the partition `id`.
+    pub async fn store_error_interval(&self, id: PartitionId, interval: ErrorInterval) -> std::io::Result<()> {
+        self.state.history.write_error_interval(id, interval).await
+    }
+
+    /// Gives the partition `id` the errors that the reachable replicas of `input` have stored at `times`.
+    pub async fn inherit_error_intervals(
+        &self,
+        id: PartitionId,
+        input: CollectionId,
+        times: Range<Timestamp>,
+    ) -> std::io::Result<()> {
+        let (host, metadata) = (&self.state, self.state.cluster.get_metadata());
+        for partition in
+            Vec::from_iter(metadata.list_partitions(input).filter(|input| metadata.get_log(*input).is_none()))
+        {
+            for &node in metadata.get_replicas(partition) {
+                let source = HistorySource::new(node, partition);
+                let result = host.history.copy_error_intervals(&host.history_client, source, id, times.clone()).await;
+                result.or_else(|error| error.downcast::<std::io::Error>().map_or(Ok(()), Err))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until a file of the partition `id` is damaged, and calls `replay` with the last time that may be missing.
+    /// Until that returns, readers and archives wait for the missing times.
+    pub async fn repair_next_damage<Replay: Future>(&self, id: PartitionId, replay: impl FnOnce(Timestamp) -> Replay) {
+        self.state.history.repair_next_damage(id, replay).await;
     }
 }
 

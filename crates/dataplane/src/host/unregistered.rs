@@ -52,7 +52,7 @@ impl PartitionHost {
         if !compact_replicas().is_above_budget() {
             return true;
         }
-        // An earlier process has spilled these changes. A second copy could push held files out of the quota.
+        // An earlier process has spilled these changes. A second copy could fill the disk.
         for replica in &replicas {
             replica.evict_changes(host.history.get_files(replica.id).extend_through(replica.store.get_since()));
         }
@@ -64,8 +64,8 @@ impl PartitionHost {
         if let Err(error) = result {
             metrics::counter!("tidemark_history_write_failures_total").increment(1);
             if overdue_bytes > 0 {
-                tracing::warn!(%error, overdue_bytes, "cannot move replayed history to disk, so its holds are revoked");
-                eviction.revoke_changes(overdue_bytes, usage.get_backlog_limit_bytes());
+                tracing::warn!(%error, overdue_bytes, "cannot move replayed history to disk, so its revocable holds end");
+                eviction.revoke_changes(overdue_bytes);
                 compact_replicas();
             }
         }

@@ -327,7 +327,13 @@ async fn finish_peek(
                 Ok(replica) => {
                     let is_ordered = peek.is_ordered();
                     let opening = Box::pin(host.open_scan(&replica, timestamp, peek.selection));
-                    let scan = wait_with_reports(opening, &report_progress).await?;
+                    let scan = match wait_with_reports(opening, &report_progress).await {
+                        Err(refusal @ Refusal::Compacted { .. }) => {
+                            let error = Box::pin(host.find_stored_error(replica.id, timestamp)).await;
+                            return Err(error.map_or(refusal, Refusal::Failed));
+                        }
+                        result => result?,
+                    };
                     Progress::Scanning(Box::new(ScanJob::new(scan, is_ordered, peek.plan, peek.max_bytes)))
                 }
                 Err(refusal) => Box::pin(start_archived_peek(host, timestamp, peek, refusal)).await?,

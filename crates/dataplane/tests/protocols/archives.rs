@@ -101,7 +101,7 @@ async fn a_copied_snapshot_omits_the_expired_changes() {
     let snapshot = vec![build_wide_batch(110, 0..14, 1)];
     client.write_file(target, None, snapshot, Some(Extent::new_snapshot(110))).await.unwrap();
     let cursor = client.write_file(target, None, vec![build_wide_batch(120, 0..12, -1)], None).await.unwrap();
-    let extent = Some(Extent { lower: 111, upper: 160 });
+    let extent = Some(Extent::new_changes(111..160));
     client.write_file(target, cursor, vec![build_wide_batch(122, 20..32, 1)], extent).await.unwrap();
     let directory = tempfile::tempdir().unwrap();
     let files = HistoryDirectory::open(directory.path().into(), false, u64::MAX).unwrap();
@@ -111,7 +111,7 @@ async fn a_copied_snapshot_omits_the_expired_changes() {
 }
 
 #[tokio::test]
-async fn an_unconsolidated_snapshot_may_take_the_whole_quota() {
+async fn a_snapshot_may_take_the_whole_quota() {
     let deployment = Deployment::start().await;
     let config = HostConfig { history_quota_bytes: Some(9_000_000), ..HostConfig::default() };
     let _archiver = deployment.start_worker_with_config(2, config).await;
@@ -123,7 +123,7 @@ async fn an_unconsolidated_snapshot_may_take_the_whole_quota() {
         cursor = client.write_file(target, cursor, vec![build_wide_batch(150, keys, diff)], None).await.unwrap();
     }
     client.write_file(target, cursor, vec![build_wide_batch(150, 5..8, 1)], None).await.unwrap_err();
-    client.write_file(target, None, vec![build_wide_batch(150, 0..5, 1)], None).await.unwrap_err();
+    client.write_file(target, None, vec![build_wide_batch(150, 0..10, 1)], None).await.unwrap_err();
 }
 
 #[tokio::test]

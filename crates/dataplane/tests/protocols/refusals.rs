@@ -81,7 +81,7 @@ async fn a_retired_generation_reports_no_archived_time_as_compacted() {
     let view = deployment.create_view("totals", &[1]);
     deployment.retain_history(view, &[2], AS_OF);
     let client = HistoryClient::new(deployment.client_view.clone());
-    let (changes, extent) = (vec![build_batch(115, &[(0, 115, 1)])], Extent { lower: 111, upper: 201 });
+    let (changes, extent) = (vec![build_batch(115, &[(0, 115, 1)])], Extent::new_changes(111..201));
     client.write_file(HistorySource::new(NodeId(2), view), None, changes, Some(extent)).await.unwrap();
     let replace_generation = |generation| {
         for change in [

@@ -25,7 +25,7 @@ const ARCHIVE: tidemark_protocol::history::ArchiveStatus = tidemark_protocol::hi
     upper: 2,
     gap_count: 3,
     byte_count: 4,
-    is_truncated: true,
+    is_full: true,
     is_complete: false,
 };
 const VALUE: OracleValue = OracleValue { timestamp: 21, metadata_version: 22 };
@@ -245,6 +245,7 @@ fn control_messages_keep_their_bytes() {
         ControlRequest::Register { request_id, registration },
         ControlRequest::ExecuteDdl { request_id, operations: build_operations() },
         ControlRequest::Drain { request_id, name: "n".into() },
+        ControlRequest::DiscardHistory { request_id, name: "n".into() },
         ControlRequest::Commit(decision),
         ControlRequest::FetchCuts { log: LogId(1), after: 2 },
         ControlRequest::Describe,

@@ -16,13 +16,14 @@ fn history_messages_keep_their_bytes() {
         HistoryOperation::WriteFile {
             cursor: Some(2),
             batches: vec![batch.clone()],
-            extent: Some(Extent { lower: 3, upper: 4 }),
+            extent: Some(Extent::new_changes(3..4)),
         },
         HistoryOperation::OpenSnapshot(2),
         HistoryOperation::ListIntervals,
         HistoryOperation::FindChanges(2),
         HistoryOperation::GetComparedUpper,
         HistoryOperation::ListIntactIntervals,
+        HistoryOperation::ListErrorIntervals(2..3),
     ];
     let replies = [
         HistoryReply::Span(Some(HistorySpan {
@@ -38,6 +39,7 @@ fn history_messages_keep_their_bytes() {
         HistoryReply::Intervals(vec![2..3, 5..7]),
         HistoryReply::Since(Some(2)),
         HistoryReply::ComparedUpper(Some(2)),
+        HistoryReply::ErrorIntervals(vec![ErrorInterval { times: 2..3, error: build_error() }]),
     ];
     let mut encodings = Encodings::default();
     let requests =

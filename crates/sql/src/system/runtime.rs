@@ -45,7 +45,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     declare_relation(
         "tidemark.archives",
         "name text, schema text, partition int4, node text, since int8, upper int8, gap_count int8, file_bytes int8, \
-         is_truncated bool",
+         is_truncated bool, is_full bool",
     ),
     declare_relation(
         "pg_catalog.pg_cursors",

@@ -1,8 +1,7 @@
-//! History above the memory budget moves to disk, and a full quota stops no write.
+//! History above the memory budget moves to disk, and no limit removes a retained time.
 
 use tokio_postgres::Client;
 
-use crate::common::query_error;
 use crate::history::*;
 
 const BUDGET_BYTES: f64 = 1e6;
@@ -59,60 +58,42 @@ async fn held_changes_above_the_budget_are_read_from_disk() {
 }
 
 #[tokio::test]
-async fn a_full_quota_drops_the_oldest_history_of_the_largest_collection_and_stops_no_write() {
-    let (cluster, client) =
-        start_cluster(1, &[&BUDGET_FLAGS[..], &["--set=ingest.history-quota-bytes=16000000"]].concat()).await;
-    let schema = "CREATE TABLE notes (id int PRIMARY KEY, body text);
-        CREATE MATERIALIZED VIEW pages WITH (RETAIN HISTORY FOR '1h') AS SELECT * FROM notes;
-        CREATE MATERIALIZED VIEW summary WITH (RETAIN HISTORY FOR '1h') AS SELECT sum(id) FROM notes";
+async fn a_full_archive_refuses_the_writes_to_its_inputs_until_its_retention_is_shortened() {
+    let (_cluster, client) = start_cluster(1, &["--set=ingest.history-quota-bytes=12000000"]).await;
+    let schema = "CREATE TABLE notes (version int); INSERT INTO notes VALUES (0); CREATE TABLE drafts (id int);
+        CREATE MATERIALIZED VIEW pages WITH (RETAIN HISTORY FOR '1h') AS
+            SELECT version, rpad(version::text, 400000, 'x') FROM notes";
     query_rows(&client, schema).await;
-    let mut small_reads = RecordedReads::new(&["SELECT * FROM summary"]);
-    for round in 0..4 {
-        write_versions(&client, 15 * round..15 * (round + 1), &mut small_reads).await;
-        wait_until_compacted(&client, "notes", small_reads.record_results(&client).await).await;
-    }
-    let first_timestamp = small_reads.results[0].0;
-    wait_until_compacted(&client, "pages", first_timestamp).await;
-    assert_eq!(query_error(&client, &format!("SELECT id FROM pages AS OF {first_timestamp}")).await.0, "72000");
-    small_reads.assert_retained(&client).await;
-    let archives =
-        "SELECT name, is_truncated, gap_count FROM tidemark.archives WHERE file_bytes < 16000000 ORDER BY name";
-    crate::common::wait_until_rows(&client, archives, &["pages|t|0", "summary|f|0"]).await;
-    assert!(cluster.get_node("ingest-0").fetch_metric("tidemark_archive_truncations_total").await > 0.0);
-    let since = query_integer(&client, "SELECT since FROM tidemark.frontiers WHERE name = 'pages'").await;
-    assert_eq!(query_rows(&client, &format!("SELECT count(*) FROM pages AS OF {since}")).await, ["10"]);
+    let mut reads = RecordedReads::new(&["SELECT version FROM pages"]);
+    let update = "UPDATE notes SET version = least(version + 1, 20)";
+    let error = wait_until(async || {
+        reads.record_results(&client).await;
+        client.batch_execute(update).await.err().ok_or("the update is accepted".into())
+    })
+    .await;
+    let error = error.as_db_error().unwrap();
+    assert!(error.code().code() == "53100" && error.hint().unwrap().contains("shorten RETAIN HISTORY"), "{error:?}");
+    assert_eq!(query_rows(&client, "SELECT is_full, gap_count FROM tidemark.archives").await, ["t|0"]);
+    query_rows(&client, "INSERT INTO drafts VALUES (1)").await;
+    reads.results.dedup_by_key(|(_, results)| results.clone());
+    reads.assert_retained(&client).await;
+    query_rows(&client, "ALTER MATERIALIZED VIEW pages SET (RETAIN HISTORY FOR '1s')").await;
+    wait_until(async || client.batch_execute(update).await.map_err(|error| error.to_string())).await;
 }
 
 #[tokio::test]
-async fn an_outage_that_exceeds_the_quota_loses_only_its_own_times() {
-    let flags = ["--set=ingest.history-quota-bytes=10000000", "--set=coordinator.resume-history=2s"];
-    let (mut cluster, client) = start_cluster(1, &[BUDGET_FLAGS, flags].concat()).await;
-    let schema = "CREATE TABLE notes (id int PRIMARY KEY, body text);
-        CREATE MATERIALIZED VIEW summary WITH (RETAIN HISTORY FOR '1h') AS SELECT sum(id) FROM notes";
-    query_rows(&client, schema).await;
-    let mut reads = RecordedReads::new(&["SELECT * FROM summary"]);
-    write_versions(&client, 0..1, &mut reads).await;
-    wait_until_archived(&client, "summary", reads.results[0].0, 1).await;
-
-    let worker = cluster.list_nodes().into_iter().find(|node| node.role == "compute").unwrap();
-    worker.send_signal(libc::SIGSTOP);
-    let mut lost_reads = RecordedReads::new(&[]);
-    write_versions(&client, 1..50, &mut lost_reads).await;
-    let lost_timestamp = lost_reads.results[5].0;
-    wait_until_compacted(&client, "notes", lost_timestamp).await;
-    worker.send_signal(libc::SIGKILL);
-    write_versions(&client, 50..51, &mut reads).await;
-    wait_until_archived(&client, "summary", reads.results[1].0, 1).await;
-
-    assert_eq!(query_rows(&client, "SELECT gap_count FROM tidemark.archives").await, ["1"]);
-    assert_eq!(query_error(&client, &format!("SELECT * FROM summary AS OF {lost_timestamp}")).await.0, "72000");
-    cluster.crash_and_restart();
-    reads.assert_retained(&connect_client(&cluster).await).await;
+async fn an_outage_that_exceeds_the_quota_loses_no_time() {
+    check_outage_above_quota("--set=ingest.history-quota-bytes=4000000").await;
 }
 
 #[tokio::test]
 async fn an_outage_whose_changes_fit_the_memory_but_no_file_loses_no_time() {
-    let flags = ["--set=ingest.history-quota-bytes=100000", "--set=coordinator.resume-history=2s"];
+    check_outage_above_quota("--set=ingest.history-quota-bytes=100000").await;
+}
+
+/// Writes 8 MB of changes while a retained view is down.
+async fn check_outage_above_quota(quota_flag: &str) {
+    let flags = [quota_flag, "--set=coordinator.resume-history=2s"];
     let (mut cluster, client) = start_cluster(1, &[BUDGET_FLAGS, flags].concat()).await;
     let schema = "CREATE TABLE notes (id int PRIMARY KEY, body text); CREATE TABLE drafts (id int);
         CREATE MATERIALIZED VIEW summary WITH (RETAIN HISTORY FOR '1h') AS SELECT sum(id) FROM notes";

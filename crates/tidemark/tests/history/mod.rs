@@ -2,6 +2,7 @@
 
 mod archives;
 mod backups;
+mod damaged_spills;
 mod limits;
 mod replacements;
 mod replays;
@@ -62,6 +63,11 @@ impl RecordedReads {
             }
         }
     }
+}
+
+async fn commit_statement(client: &Client, sql: &str) -> i64 {
+    query_rows(client, sql).await;
+    query_integer(client, "SHOW last_commit_timestamp").await
 }
 
 async fn wait_until_true(client: &Client, sql: &str) {

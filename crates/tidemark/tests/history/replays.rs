@@ -21,11 +21,6 @@ fn list_compute_workers(cluster: &TestCluster) -> Vec<Node> {
     cluster.list_nodes().into_iter().filter(|node| node.role == "compute").collect()
 }
 
-async fn commit_statement(client: &Client, sql: &str) -> i64 {
-    query_rows(client, sql).await;
-    query_integer(client, "SHOW last_commit_timestamp").await
-}
-
 /// Kills `worker` once a rebuild starts after `timestamp`.
 async fn kill_worker_after(client: &Client, worker: &Node, timestamp: i64) {
     wait_until_true(client, &format!("SELECT mz_now() > {timestamp} + 500")).await;
@@ -59,13 +54,24 @@ async fn the_output_of_a_replay_does_not_count_toward_the_memory_limit() {
 }
 
 #[tokio::test]
-async fn only_the_times_above_the_memory_limit_are_missing_from_the_archive() {
+async fn exactly_the_times_above_the_memory_limit_are_archived_as_an_error() {
+    check_error_intervals("").await;
+}
+
+#[tokio::test]
+async fn a_short_recovery_of_a_temporal_filter_over_an_aggregate_is_archived() {
+    check_error_intervals("HAVING mz_now() > count(*)").await;
+}
+
+/// Replays two failures of a view whose query ends with `clause`, and of a view that reads it.
+async fn check_error_intervals(clause: &str) {
     let (mut cluster, client) =
         start_cluster(1, &[LOOKBACK_FLAG, "--set=compute.view-memory-limit-bytes=2000000"]).await;
     let schema = "CREATE TABLE notes (id int PRIMARY KEY, body text);
         CREATE MATERIALIZED VIEW bodies WITH (RETAIN HISTORY FOR '1h') AS SELECT count(DISTINCT body) FROM notes";
-    query_rows(&client, schema).await;
-    query_rows(&client, "SELECT * FROM bodies").await;
+    let reader = "CREATE MATERIALIZED VIEW doubled WITH (RETAIN HISTORY FOR '1h') AS SELECT 2 * count FROM bodies";
+    query_rows(&client, &format!("{schema} {clause}; {reader}")).await;
+    query_rows(&client, "SELECT * FROM doubled").await;
     let (worker, mut expected, mut failing_times) = (&list_compute_workers(&cluster)[0], Vec::new(), Vec::new());
     worker.send_signal(libc::SIGSTOP);
     for id in 1..=6 {
@@ -87,11 +93,19 @@ async fn only_the_times_above_the_memory_limit_are_missing_from_the_archive() {
     cluster.crash_and_restart();
     let client = connect_client(&cluster).await;
     for (timestamp, count) in expected {
-        assert_eq!(query_integer(&client, &format!("SELECT * FROM bodies AS OF {timestamp}")).await, count);
+        let rows = query_rows(&client, &format!("SELECT * FROM bodies, doubled AS OF {timestamp}")).await;
+        assert_eq!(rows, [format!("{count}|{}", 2 * count)]);
     }
     for timestamp in failing_times {
-        assert_eq!(query_error(&client, &format!("SELECT * FROM bodies AS OF {timestamp}")).await.0, "72000");
+        for view in ["bodies", "doubled"] {
+            assert_eq!(
+                query_error(&client, &format!("SELECT * FROM {view} AS OF {timestamp}")).await.0,
+                "53200",
+                "{view}"
+            );
+        }
     }
+    crate::common::wait_until_rows(&client, "SELECT gap_count FROM tidemark.archives", &["0", "0"]).await;
 }
 
 #[tokio::test]

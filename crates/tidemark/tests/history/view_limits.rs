@@ -32,7 +32,7 @@ async fn a_temporal_view_restores_a_few_milliseconds_between_two_failures() {
     assert_eq!(query_integer(&client, &format!("SELECT * FROM steps AS OF {recovery} + 1505")).await, 0);
     wait_until_archived(&client, "steps", recovery + 1505, 1).await;
     assert_eq!(query_integer(&client, &format!("SELECT * FROM steps AS OF {recovery}")).await, 0);
-    assert_eq!(query_error(&client, &format!("SELECT * FROM steps AS OF {recovery} + 5")).await.0, "72000");
+    assert_eq!(query_error(&client, &format!("SELECT * FROM steps AS OF {recovery} + 5")).await.0, "53200");
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use tokio_postgres::Client;
 
-use crate::common::{TestCluster, query_rows, wait_until};
+use crate::common::{TestCluster, query_integer, query_rows, wait_until};
 use crate::resource_limits::{build_flags, restart_node};
 
 const NAMESPACE_VARIABLE: &str = "TIDEMARK_TEST_IN_MOUNT_NAMESPACE";
@@ -151,7 +151,7 @@ async fn an_archive_may_take_half_of_a_small_disk() {
     if !enter_mount_namespace() {
         return;
     }
-    let flags = ["--ingest-workers=3", "--set=ingest.history-quota-bytes=1000000000"];
+    let flags = ["--ingest-workers=3"];
     let (_cluster, client, mount_point) = start_with_mount("ingest-0", 40, &flags).await;
     let query = "SELECT repeat(body, 1000000) FROM pages";
     query_rows(&client, &format!("CREATE MATERIALIZED VIEW wide WITH (RETAIN HISTORY FOR '1h') AS {query}")).await;
@@ -170,24 +170,52 @@ async fn an_archive_may_take_half_of_a_small_disk() {
 
 #[tokio::test]
 #[ignore = "needs user namespaces"]
-async fn the_archive_of_a_view_leaves_a_small_disk_to_the_tables() {
+async fn the_history_of_a_view_fills_a_small_disk_and_stops_only_its_own_writers() {
+    let view = "CREATE MATERIALIZED VIEW retained WITH (RETAIN HISTORY FOR '1h') AS
+        SELECT version, rpad(body, 500000, 'x') FROM notes";
+    check_full_history_disk(view, "retained", "UPDATE notes SET version = version + 1, body = version").await;
+}
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
+async fn the_history_of_a_table_fills_a_small_disk_and_stops_only_its_own_writers() {
+    let update = "UPDATE notes SET version = version + 1, body = repeat('x', 500000)";
+    check_full_history_disk("ALTER TABLE notes SET (RETAIN HISTORY FOR '1h')", "notes", update).await;
+}
+
+/// Runs `retention_ddl` with default flags, and repeats `update`, which adds 1 MB to the history of `relation`.
+async fn check_full_history_disk(retention_ddl: &str, relation: &str, update: &str) {
     if !enter_mount_namespace() {
         return;
     }
-    let flags = ["--ingest-workers=1", "--set=ingest.history-quota-bytes=1000000000"];
-    let (cluster, client, mount_point) = start_with_mount("ingest-0", 80, &flags).await;
-    let query = "SELECT repeat(body, 500000) FROM pages";
-    query_rows(&client, &format!("CREATE MATERIALIZED VIEW wide WITH (RETAIN HISTORY FOR '1h') AS {query}")).await;
-    for version in 10..45 {
-        replace_row(&client, &format!("'{version}'")).await;
-    }
+    let (mut cluster, client, mount_point) = start_with_mount("ingest-0", 80, &["--ingest-workers=1"]).await;
+    let schema = "CREATE TABLE notes (version int, body text); INSERT INTO notes VALUES (0, '')";
+    query_rows(&client, &format!("{schema}; {retention_ddl}")).await;
+    let mut timestamps = Vec::new();
+    // Earlier refusals end once the archive has the accepted changes.
     wait_until(async || {
-        let failure_count = cluster.get_node("ingest-0").fetch_metric("tidemark_history_write_failures_total").await;
-        (failure_count > 0.0).then_some(()).ok_or("the archive still grows".into())
+        let Err(error) = client.batch_execute(update).await else {
+            timestamps.push(query_integer(&client, "SHOW last_commit_timestamp").await);
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            return Err(format!("{} updates were accepted", timestamps.len()));
+        };
+        let error = error.as_db_error().unwrap();
+        assert!(error.code().code() == "53100" && error.message().contains("retained history"), "{error:?}");
+        let file_bytes = query_integer(&client, "SELECT sum(file_bytes)::int8 FROM tidemark.archives").await;
+        (file_bytes > 30 << 20).then_some(()).ok_or(format!("updates are refused at {file_bytes} bytes"))
     })
     .await;
-    let free_bytes = tidemark_runtime::fs::measure_free_bytes(&mount_point).unwrap();
-    assert!(free_bytes > 40 << 20, "{free_bytes} bytes are free");
+    for id in 0..50 {
+        query_rows(&client, &format!("INSERT INTO pages VALUES ({id}, repeat('x', 20000))")).await;
+    }
+    cluster.crash_and_restart();
+    let client = cluster.connect(0).await;
+    replace_row(&client, "'after the restart'").await;
+    for (version, timestamp) in (1..).zip(timestamps) {
+        assert_eq!(query_integer(&client, &format!("SELECT version FROM {relation} AS OF {timestamp}")).await, version);
+    }
+    assert!(Command::new("mount").args(["-o", "remount,size=400m"]).arg(&mount_point).status().unwrap().success());
+    wait_until(async || client.batch_execute(update).await.map_err(|error| format!("{error:?}"))).await;
     unmount_disk(&mount_point);
 }
 
