@@ -40,6 +40,8 @@ pub struct ProcessOptions {
     pub port_offset: u16,
     pub advertised_port: u16,
     pub should_initialize: bool,
+    pub history_budget_bytes: Option<usize>,
+    pub history_quota_bytes: Option<usize>,
 }
 
 /// Dropping it kills every node.
@@ -123,7 +125,14 @@ impl Cluster {
 
     pub fn get_process_options(&self, node: usize) -> ProcessOptions {
         let data_directory = self.get_data_directory(node);
-        ProcessOptions { data_directory, port_offset: 0, advertised_port: PROXY_PORT, should_initialize: false }
+        ProcessOptions {
+            data_directory,
+            port_offset: 0,
+            advertised_port: PROXY_PORT,
+            should_initialize: false,
+            history_budget_bytes: self.options.exceeds_history_budget.then_some(SMALL_HISTORY_BUDGET_BYTES),
+            history_quota_bytes: None,
+        }
     }
 
     /// The second replicated worker of each lane advertises the host of the first.
@@ -176,8 +185,9 @@ impl Cluster {
         if self.topology.serving_count > 0 && node == self.topology.list_frontends().end - 1 {
             arguments.push("--cache-bytes=0".into());
         }
-        if matches!(role, "ingest" | "compute") && self.options.exceeds_history_budget {
-            arguments.push(format!("--history-budget-bytes={SMALL_HISTORY_BUDGET_BYTES}"));
+        if matches!(role, "ingest" | "compute") {
+            arguments.extend(options.history_budget_bytes.map(|limit| format!("--history-budget-bytes={limit}")));
+            arguments.extend(options.history_quota_bytes.map(|limit| format!("--history-quota-bytes={limit}")));
         }
         arguments.extend(options.should_initialize.then(|| "--initialize".into()));
         arguments
@@ -210,7 +220,11 @@ impl Cluster {
     }
 
     pub fn start_node(&self, node: usize) -> anyhow::Result<()> {
-        *self.processes[node].lock() = Some(self.spawn_process(node, &self.get_process_options(node))?);
+        self.start_node_with_options(node, &self.get_process_options(node))
+    }
+
+    pub fn start_node_with_options(&self, node: usize, options: &ProcessOptions) -> anyhow::Result<()> {
+        *self.processes[node].lock() = Some(self.spawn_process(node, options)?);
         Ok(())
     }
 

@@ -242,6 +242,7 @@ pub async fn run_schedule(options: &RunOptions, schedule: &[Step]) -> anyhow::Re
         }
         run.wait_until_compacted().await?;
         wait_until_reconciled(&run.workload).await?;
+        run.workload.check_retained_times().await?;
         run.coverage.check_paths(options.exceeds_history_budget, &run.workload.count_features())
     };
     let result = result.await;

@@ -22,7 +22,7 @@ pub struct PlantedBug {
 }
 
 /// All planted bugs.
-pub const PLANTED_BUGS: [PlantedBug; 21] = [
+pub const PLANTED_BUGS: [PlantedBug; 23] = [
     PlantedBug {
         name: "ack-before-publication",
         faults: &[(OracleSkew, CoordinatorLeader), (Delay, CoordinatorLeader)],
@@ -34,6 +34,11 @@ pub const PLANTED_BUGS: [PlantedBug; 21] = [
     PlantedBug { name: "skipped-reply-upper-check", faults: &[(DelayedOracleRequests, Serving); 6] },
     PlantedBug { name: "skipped-since-check", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "skipped-upper-check", faults: &[(Delay, UnreplicatedCompute)] },
+    PlantedBug { name: "skipped-damaged-spill", faults: &[(DamagedSpills, ReplicatedCompute)] },
+    PlantedBug {
+        name: "quota-deletes-archives",
+        faults: &[(NoFault, Frontend), (NoFault, Frontend), (FullHistoryDisks, ReplicatedCompute)],
+    },
     PlantedBug { name: "resume-off-by-one", faults: &[(Kill, Frontend); 3] },
     PlantedBug { name: "skipped-validation", faults: &[(NoFault, Frontend)] },
     PlantedBug { name: "stale-disk-vote", faults: &[(StaleCatalog, CoordinatorLeader); 4] },

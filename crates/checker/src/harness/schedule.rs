@@ -98,6 +98,10 @@ pub enum FaultKind {
     KillDuringHydration,
     /// The node and a worker of the other lane are killed, so that streams must cross lanes.
     KillInEachLane,
+    /// All compute workers restart without a history budget, and every file that they write gets a wrong byte.
+    DamagedSpills,
+    /// All ingest and compute workers restart without space for any history file, and again with it.
+    FullHistoryDisks,
     /// The node is killed and restarted while nothing is written, so that cuts are less frequent.
     KillWhileIdle,
     /// Every node is killed at once.
@@ -239,7 +243,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[KillWhileIdle], &[Target::CoordinatorLeader, Target::Ingest, Target::UnreplicatedCompute]);
     add_types(&[RefusedConnections, UnacceptedConnections], &[Target::CoordinatorLeader, Target::Ingest]);
     add_types(&[DuplicateProcess, DuplicateOfPausedProcess], &Target::ALL);
-    add_types(&[KillInEachLane], &[Target::ReplicatedCompute]);
+    add_types(&[KillInEachLane, DamagedSpills, FullHistoryDisks], &[Target::ReplicatedCompute]);
     add_types(&[ForeignDirectory], &Target::ALL[..3]);
     add_types(&[QuorumPartition, QuorumLoss], &[Target::CoordinatorLeader]);
     add_types(&[QuorumLoss], &[Target::CoordinatorFollower]);

@@ -10,6 +10,7 @@ mod plan_reuser;
 mod reader;
 mod report;
 mod restored;
+mod retained;
 mod schema;
 mod session;
 mod subscriber;

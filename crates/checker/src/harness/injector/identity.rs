@@ -24,7 +24,7 @@ impl Injector<'_> {
             data_directory: own_directory.with_extension("duplicate"),
             port_offset: DUPLICATE_PORT_OFFSET,
             advertised_port: if keeps_address { PROXY_PORT } else { PROXY_PORT + DUPLICATE_PORT_OFFSET },
-            should_initialize: false,
+            ..self.cluster.get_process_options(self.node)
         };
         if should_pause {
             cluster.pause_node(node).await?;

@@ -3,6 +3,7 @@
 mod burst;
 mod exclusion;
 mod fork;
+mod history;
 mod identity;
 mod operations;
 mod partitions;
@@ -149,6 +150,8 @@ impl Injector<'_> {
                 sleep(self.duration).await;
                 cluster.shift_clock(node, HOUR_MS)?;
             }
+            FaultKind::DamagedSpills => self.damage_spills().await?,
+            FaultKind::FullHistoryDisks => self.fill_history_disks().await?,
             FaultKind::Repartition => self.repartition_views().await?,
             FaultKind::RegainedLeadership => self.rotate_leadership().await?,
             FaultKind::OracleSkew => self.skew_oracle().await,
