@@ -43,6 +43,9 @@ both are drained. Still open: with `--log-replicas=1`, a retiring worker that di
 
 Tests: `a_replacement_ends_although_two_retiring_members_are_dead` and `a_copy_without_a_gap_is_complete_although_two_lost_members_were_not_drained` (fencing).
 
-## Test of what is open
+## A dead sole replica
 
-An expected failure in `tests/known_issues`: `dead_retiring_worker_blocks_drain.py`. Its view is stopped. With the view running, the replacement ended.
+No rule can tell a worker that will return from one that will not, so the operator says it: `tidemark drain --discard-history`. The leader then removes the worker
+from `retiring`, if it is down and the successors are the confirmed, recoverable voters. A flag on the node would have needed a stored field, and a rule in each comparison.
+
+Tests: `a_drain_discards_the_history_of_a_dead_sole_replica_only_on_request` and `discarding_history_does_not_discard_the_only_replica_of_a_log` (history).

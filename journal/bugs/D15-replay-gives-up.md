@@ -48,3 +48,10 @@ Test: `a_temporal_view_restores_a_few_milliseconds_between_two_failures` (histor
 
 The search remains for a temporal filter that reads a join or an aggregate, because its bounds need the state that may exceed the limit
 (`short_recovery_is_not_archived.py`), and after the 60 s. Each probe is a snapshot at the limit, so no bound on the archive's delay covers any number of them.
+
+## The end of the searches
+
+The search and both timeouts are gone, and the failing times are stored as an error: see [the decision](../decisions/retained-history-waits.md). It was wrong
+that the bounds need the state that exceeds the limit. Only the rows that reach a temporal filter before the failure matter.
+
+Tests: `a_short_recovery_of_a_temporal_filter_over_an_aggregate_is_archived` and `exactly_the_times_above_the_memory_limit_are_archived_as_an_error` (history).

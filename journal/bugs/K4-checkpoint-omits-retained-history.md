@@ -47,3 +47,10 @@ Cost: such a view lags, so its strict reads wait. Still open: a view that is reb
 more than 512 MiB of output can pass the second bound.
 
 Test: `a_view_waits_before_retained_changes_that_fit_no_file_are_dropped` (history).
+
+## The last bounds
+
+The second bound and the timeout of a replay are gone: see [the decision](../decisions/retained-history-waits.md). Writes are now refused before the checkpoints
+fill the disk, so other tables stay writable.
+
+Test: `changes_under_an_archive_hold_are_never_revoked` in `dataplane/src/host/eviction.rs`, and `a_replay_waits_for_a_disk_that_refuses_its_files` (history).

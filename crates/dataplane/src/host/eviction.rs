@@ -144,3 +144,29 @@ fn record_revocations(hold_count: u64) {
     metrics::counter!("tidemark_hold_revocations_total").increment(hold_count);
     tracing::debug!(hold_count, "revoked holds above --history-budget-bytes");
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_repr::{CollectionId, Datum, PartitionId, Row, UpdateBatch};
+    use tidemark_store::Partition;
+    use tidemark_timeline::Hold;
+
+    use super::*;
+
+    #[test]
+    fn changes_under_an_archive_hold_are_never_revoked() {
+        let (collection, store) = (CollectionId(1), Arc::new(Partition::new(vec![0], 1)));
+        for timestamp in 2..20 {
+            store.append(UpdateBatch::new(
+                timestamp,
+                [(Row::pack([Datum::Int(timestamp as i64)]), 1)].into_iter().collect(),
+            ));
+        }
+        store.advance_upper(20);
+        let replica = Arc::new(Replica::new(PartitionId::new(collection, 0), store));
+        let holds = vec![Hold::new_global(HoldKind::Standing, 19), Hold::new(HoldKind::Archive, collection, 7)];
+        let eviction = Eviction::new(vec![replica.clone()], Arc::new(Compaction::new(holds, 19)));
+        assert!(eviction.revoke_changes(usize::MAX));
+        assert_eq!(replica.get_evicted_since(), 7);
+    }
+}

@@ -273,3 +273,26 @@ async fn a_replay_continues_at_the_first_time_after_a_gap_of_its_input() {
     wait_until_compacted(&client, "notes", recovered_at).await;
     assert_eq!(query_integer(&client, &format!("SELECT * FROM doubled AS OF {recovered_at}")).await, 6);
 }
+
+#[tokio::test]
+async fn a_replay_waits_for_a_disk_that_refuses_its_files() {
+    let flags = [LOOKBACK_FLAG, "--set=compute.history-quota-bytes=100000", "--set=compute.history-budget-bytes=1"];
+    let (cluster, client) = start_cluster(1, &flags).await;
+    let schema = "CREATE TABLE notes (version int); INSERT INTO notes VALUES (0);
+        CREATE MATERIALIZED VIEW pages WITH (RETAIN HISTORY FOR '1h') AS
+            SELECT version, rpad(version::text, 100000, 'x') FROM notes";
+    query_rows(&client, schema).await;
+    let worker = cluster.get_node("compute-0");
+    let archived_at = query_integer(&client, "SELECT mz_now() FROM pages").await;
+    wait_until_archived(&client, "pages", archived_at + 1, 1).await;
+    worker.send_signal(libc::SIGSTOP);
+    let mut timestamp = 0;
+    for _ in 0..30 {
+        timestamp = commit_statement(&client, "UPDATE notes SET version = version + 1").await;
+    }
+    kill_worker_after(&client, &worker, timestamp).await;
+    assert_eq!(query_integer(&client, "SELECT version FROM pages").await, 30);
+    assert_eq!(query_integer(&client, &format!("SELECT version FROM pages AS OF {archived_at}")).await, 0);
+    let sql = format!("SELECT upper <= {timestamp}, gap_count FROM tidemark.archives");
+    assert_eq!(query_rows(&client, &sql).await, ["t|0"]);
+}
