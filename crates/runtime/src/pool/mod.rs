@@ -1,11 +1,14 @@
 //! The CPU pool of a node. It runs all computations that may exceed [`INLINE_QUOTA`](work::INLINE_QUOTA), so that the
 //! threads which carry packets and answer lookups never do.
 //!
-//! Each of the two [priorities](Priority) has one *slot* per core, and a task computes only while its thread has a slot.
+//! Each of the three [priorities](Priority) has one *slot* per core, and a task computes only while its thread has a slot.
 //! After each [`QUOTA`] of [work] the task passes its slot to the task that has waited longest, if no slot is free. It
 //! keeps its thread and so its stack, which lets a join, a sort or a regular expression stop anywhere and resume.
 //!
-//! A poll that exceeds [`PoolConfig::max_foreground_work`] continues in the background, and the task's next poll starts
+//! Each slot that [`Priority::CatchUp`] uses takes one from [`Priority::Background`], which keeps a quarter of its slots
+//! and so cannot starve.
+//!
+//! A poll that exceeds [`PoolConfig::max_foreground_work`] continues at a lower priority, and the task's next poll starts
 //! there. Dropping a task ends its computation at the end of the current quota.
 //!
 //! `journal/decisions/cpu-pool.md` has the alternatives and the measurements.
@@ -46,9 +49,9 @@ pub struct PoolConfig {
     pub slot_count: usize,
     /// The priority of the threads of [`Priority::Foreground`].
     pub foreground_priority: ThreadPriority,
-    /// The priority of the threads of [`Priority::Background`].
+    /// The priority of the threads of [`Priority::CatchUp`] and [`Priority::Background`].
     pub background_priority: ThreadPriority,
-    /// The work of one poll above which it continues in the background.
+    /// The work of one poll above which it leaves the foreground.
     pub max_foreground_work: Work,
     /// How long a [batched](TaskControl::new_batched) task waits for a running thread before another one wakes.
     pub batch_delay: Duration,
@@ -71,8 +74,8 @@ impl Default for PoolConfig {
 struct Pool {
     config: PoolConfig,
     /// By [`Priority`], like `job_permits`.
-    slot_sets: [SlotSet; 2],
-    job_permits: [Semaphore; 2],
+    slot_sets: [SlotSet; Priority::ALL.len()],
+    job_permits: [Semaphore; Priority::ALL.len()],
     deferred_writes: DeferredWrites,
     /// The stack of each new thread. A test raises it, so that the system refuses threads.
     stack_bytes: AtomicUsize,
@@ -83,8 +86,10 @@ static POOL: ProcessLocal<OnceLock<&'static Pool>> = ProcessLocal::new(OnceLock:
 impl Pool {
     /// The pool lives as long as its process.
     fn start(config: PoolConfig) -> &'static Self {
+        let catch_up_slots = SlotSet::new(&config, None);
+        let background_slots = SlotSet::new(&config, Some(&catch_up_slots));
         let pool = Box::leak(Box::new(Self {
-            slot_sets: Priority::ALL.map(|_| SlotSet::new(&config)),
+            slot_sets: [SlotSet::new(&config, None), catch_up_slots, background_slots],
             job_permits: Priority::ALL.map(|_| Semaphore::new(MAX_STARTED_JOB_COUNT)),
             deferred_writes: DeferredWrites::default(),
             stack_bytes: AtomicUsize::new(worker::STACK_BYTES),

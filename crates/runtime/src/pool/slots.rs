@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -28,6 +28,9 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(5);
 /// While this many polls are suspended, others keep their slot. A burst of thousands of steps of a few quotas each would
 /// otherwise start a thread for every one.
 const MAX_SUSPENDED_COUNT: usize = 256;
+
+/// A priority keeps this fraction of its slots, and at least one, however many the preceding one uses.
+const RESERVED_SLOT_DIVISOR: usize = 4;
 
 /// A thread that waits for a slot in the middle of a poll.
 #[derive(Default)]
@@ -57,10 +60,14 @@ enum Standby {
 }
 
 struct State {
-    slot_count: usize,
+    max_slot_count: usize,
+    /// The `shared_running_count` of the priority to which this one leaves its slots.
+    preceding_running_count: Option<Arc<AtomicUsize>>,
     batch_delay: Duration,
-    /// The threads that have a slot. It exceeds `slot_count` only after [`STALL_TIMEOUT`].
+    /// The threads that have a slot. It exceeds `max_slot_count` only after [`STALL_TIMEOUT`].
     running_count: usize,
+    /// A copy of `running_count`. Its reader is not notified of a decrease, and sees it within [`STALL_TIMEOUT`].
+    shared_running_count: Arc<AtomicUsize>,
     prompt_claims: VecDeque<Claim>,
     batched_claims: VecDeque<Claim>,
     claim_count: u64,
@@ -78,6 +85,21 @@ struct State {
 }
 
 impl State {
+    fn get_slot_count(&self) -> usize {
+        let preceding_count = self.preceding_running_count.as_ref().map_or(0, |count| count.load(Ordering::Relaxed));
+        self.max_slot_count.saturating_sub(preceding_count).max(self.max_slot_count.div_ceil(RESERVED_SLOT_DIVISOR))
+    }
+
+    fn occupy_slot(&mut self) {
+        self.running_count += 1;
+        self.shared_running_count.store(self.running_count, Ordering::Relaxed);
+    }
+
+    fn vacate_slot(&mut self) {
+        self.running_count -= 1;
+        self.shared_running_count.store(self.running_count, Ordering::Relaxed);
+    }
+
     fn has_claims(&self) -> bool {
         !self.prompt_claims.is_empty() || !self.batched_claims.is_empty()
     }
@@ -92,7 +114,7 @@ impl State {
     /// Returns the queue that is served next. Prompt claims go first, so that a read does not wait for a backlog of
     /// views. The last free slot goes to the oldest claim, so that neither kind can starve the other.
     fn select_queue(&mut self) -> &mut VecDeque<Claim> {
-        let is_last_slot = self.running_count + 1 >= self.slot_count;
+        let is_last_slot = self.running_count + 1 >= self.get_slot_count();
         let is_batched_next = match (self.prompt_claims.front(), self.batched_claims.front()) {
             (Some(prompt), Some(batched)) => is_last_slot && batched.sequence_number < prompt.sequence_number,
             (prompt, _) => prompt.is_none(),
@@ -103,7 +125,7 @@ impl State {
     /// Gives a slot to the next claim, if there is one. Returns its poll if the calling thread must run it.
     fn grant_slot(&mut self) -> Option<Runnable> {
         let claim = self.select_queue().pop_front()?;
-        self.running_count += 1;
+        self.occupy_slot();
         self.last_grant_at = Instant::now();
         match claim.claimant {
             Claimant::New(runnable) => Some(runnable),
@@ -119,7 +141,7 @@ impl State {
     fn find_due_time(&self) -> Option<Instant> {
         let oldest_claims = self.prompt_claims.front().into_iter().chain(self.batched_claims.front());
         let queued_at = oldest_claims.map(|claim| claim.queued_at).min()?;
-        Some(if self.running_count >= self.slot_count {
+        Some(if self.running_count >= self.get_slot_count() {
             queued_at.max(self.last_grant_at) + STALL_TIMEOUT
         } else if self.running_count == 0 || !self.prompt_claims.is_empty() {
             queued_at
@@ -145,12 +167,15 @@ pub(super) struct SlotSet {
 }
 
 impl SlotSet {
-    pub fn new(config: &PoolConfig) -> Self {
+    /// Each slot that `preceding` uses takes one from the new set.
+    pub fn new(config: &PoolConfig, preceding: Option<&Self>) -> Self {
         let now = Instant::now();
         let state = State {
-            slot_count: config.slot_count,
+            max_slot_count: config.slot_count,
+            preceding_running_count: preceding.map(|slots| slots.state.lock().shared_running_count.clone()),
             batch_delay: config.batch_delay,
             running_count: 0,
+            shared_running_count: Arc::default(),
             prompt_claims: VecDeque::new(),
             batched_claims: VecDeque::new(),
             claim_count: 0,
@@ -258,8 +283,8 @@ impl SlotSet {
     /// Passes the caller's slot to the next claim after a poll. The caller is a spare thread if this returns `None`.
     pub fn take_next_assignment(&self) -> Option<Assignment> {
         self.change_state(&mut self.state.lock(), |state| {
-            state.running_count -= 1;
-            let runnable = if state.running_count < state.slot_count { state.grant_slot() } else { None };
+            state.vacate_slot();
+            let runnable = if state.running_count < state.get_slot_count() { state.grant_slot() } else { None };
             state.spare_count += usize::from(runnable.is_none());
             runnable.map(|runnable| Assignment { runnable, is_last: !state.has_claims() })
         })
@@ -271,10 +296,10 @@ impl SlotSet {
     }
 
     fn release_locked_slot(state: &mut State) {
-        state.running_count -= 1;
+        state.vacate_slot();
         // A suspended poll has its own thread, so the standby need not wake for it.
         let next_claimant = state.select_queue().front().map(|claim| &claim.claimant);
-        if matches!(next_claimant, Some(Claimant::Suspended(_))) && state.running_count < state.slot_count {
+        if matches!(next_claimant, Some(Claimant::Suspended(_))) && state.running_count < state.get_slot_count() {
             state.grant_slot();
         }
     }
@@ -283,8 +308,8 @@ impl SlotSet {
     pub fn acquire_slot(&self) {
         let mut state = self.state.lock();
         let reserved_count = usize::from(state.has_claims());
-        if state.running_count + reserved_count < state.slot_count || state.spare_count == 0 {
-            state.running_count += 1;
+        if state.running_count + reserved_count < state.get_slot_count() || state.spare_count == 0 {
+            state.occupy_slot();
             return;
         }
         self.wait_for_slot(state, |_| ());
@@ -293,7 +318,7 @@ impl SlotSet {
     /// Lets the queued claims go first, if they lack a slot.
     pub fn yield_slot(&self) {
         let state = self.state.lock();
-        let is_contended = state.running_count + usize::from(state.has_claims()) > state.slot_count;
+        let is_contended = state.running_count + usize::from(state.has_claims()) > state.get_slot_count();
         // There is no spare thread only if the system has refused one. Nobody would then serve the queue.
         if is_contended && state.spare_count > 0 && state.suspended_count < MAX_SUSPENDED_COUNT {
             self.wait_for_slot(state, Self::release_locked_slot);
@@ -309,5 +334,25 @@ impl SlotSet {
         state.suspended_count += 1;
         poll.signal.wait_while(&mut state, |_| !poll.has_slot.load(Ordering::Relaxed));
         state.suspended_count -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_set_leaves_all_but_a_quarter_of_its_slots_to_the_preceding_one() {
+        let config = PoolConfig { slot_count: 8, ..PoolConfig::default() };
+        let preceding = SlotSet::new(&config, None);
+        let following = SlotSet::new(&config, Some(&preceding));
+        let list_slot_counts = |change: fn(&SlotSet)| {
+            [(); 8].map(|()| {
+                change(&preceding);
+                following.state.lock().get_slot_count()
+            })
+        };
+        assert_eq!(list_slot_counts(SlotSet::acquire_slot), [7, 6, 5, 4, 3, 2, 2, 2]);
+        assert_eq!(list_slot_counts(SlotSet::release_slot), [2, 2, 3, 4, 5, 6, 7, 8]);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -14,24 +14,28 @@ use super::Pool;
 /// One poll of a task.
 pub(super) type Runnable = async_task::Runnable<TaskControl>;
 
-/// Each priority has slots and threads of its own, so a task never waits in a queue behind those of the other.
+/// Each priority has slots and threads of its own, so a task never waits in a queue behind those of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     /// Short work that a cut or a client waits for: steps of current views, writes and the start of a scan.
     Foreground,
-    /// Hydration, long scans and large queries. The operating system gives their threads a small share of a busy core.
+    /// Work that current reads wait for, but that is not short: streams and steps of serving views that are behind.
+    /// The operating system gives its threads, and those of `Background`, a small share of a busy core.
+    CatchUp,
+    /// Snapshots, moves, replays, long scans and large queries. It leaves most of its slots to `CatchUp`.
     Background,
 }
 
 impl Priority {
-    pub(super) const ALL: [Self; 2] = [Self::Foreground, Self::Background];
+    /// The priorities, from the most urgent. `priority as usize` is the index.
+    pub const ALL: [Self; 3] = [Self::Foreground, Self::CatchUp, Self::Background];
 }
 
 #[derive(Default)]
 struct TaskState {
     is_batched: bool,
-    /// Whether the task has asked for [`Priority::Background`].
-    is_background: AtomicBool,
+    /// The index of the [`Priority`] that the task has asked for.
+    priority_index: AtomicU8,
     was_last_poll_long: AtomicBool,
     is_cancelled: AtomicBool,
     used_work: AtomicU64,
@@ -55,13 +59,13 @@ impl TaskControl {
     }
 
     fn with_batching(priority: Priority, is_batched: bool) -> Self {
-        let is_background = AtomicBool::new(priority == Priority::Background);
-        Self(Arc::new(TaskState { is_batched, is_background, ..TaskState::default() }))
+        let priority_index = AtomicU8::new(priority as u8);
+        Self(Arc::new(TaskState { is_batched, priority_index, ..TaskState::default() }))
     }
 
     /// Sets the priority of the task's later polls.
     pub fn set_priority(&self, priority: Priority) {
-        self.0.is_background.store(priority == Priority::Background, Ordering::Relaxed);
+        self.0.priority_index.store(priority as u8, Ordering::Relaxed);
     }
 
     /// Returns the work that the task has charged, up to the end of its latest quota or poll.
@@ -75,10 +79,15 @@ impl TaskControl {
     }
 
     fn get_next_priority(&self) -> Priority {
-        if self.0.is_background.load(Ordering::Relaxed) || self.0.was_last_poll_long.load(Ordering::Relaxed) {
-            return Priority::Background;
+        match Priority::ALL[usize::from(self.0.priority_index.load(Ordering::Relaxed))] {
+            Priority::Foreground if self.0.was_last_poll_long.load(Ordering::Relaxed) => self.get_demoted_priority(),
+            priority => priority,
         }
-        Priority::Foreground
+    }
+
+    /// Returns where a poll continues that is too long for the foreground. Reads wait for the tasks that a cut wakes.
+    pub(super) fn get_demoted_priority(&self) -> Priority {
+        if self.is_batched() { Priority::CatchUp } else { Priority::Background }
     }
 
     pub(super) fn is_batched(&self) -> bool {

@@ -62,7 +62,7 @@ fn no_wakeup_is_lost_between_tasks_that_wait_in_every_way() {
         let (sender, next_receiver) = mpsc::channel(1);
         let mut input = std::mem::replace(&mut receiver, next_receiver);
         let create_control = [TaskControl::new, TaskControl::new_batched][index % 2];
-        tasks.push(Task::spawn(pool, create_control(Priority::ALL[index / 2 % 2]), async move {
+        tasks.push(Task::spawn(pool, create_control(Priority::ALL[index / 2 % 3]), async move {
             while let Some(value) = if index % 3 == 0 { block_on(input.recv()) } else { input.recv().await } {
                 charge_work(value % 5 * QUOTA);
                 sender.send(value + 1).await.unwrap();
@@ -92,6 +92,20 @@ fn a_long_poll_and_its_successor_run_in_the_background() {
     });
     assert_eq!(wait_for(task), [true, false, false, true, false]);
     assert!(control.get_used_work() >= 4 * QUOTA);
+}
+
+#[test]
+fn a_long_step_of_a_batched_task_continues_before_the_background() {
+    let pool = start_pool(1, QUOTA);
+    let task = spawn_batched(pool, async {
+        charge_work(2 * QUOTA);
+        is_foreground()
+    });
+    assert!(!wait_for(task));
+    assert_eq!(TaskControl::new_batched(Priority::Foreground).get_demoted_priority(), Priority::CatchUp);
+    let get_thread_name = async { std::thread::current().name().map(String::from) };
+    let task = Task::spawn(start_pool(1, QUOTA), TaskControl::new(Priority::CatchUp), get_thread_name);
+    assert_eq!(wait_for(task).as_deref(), Some("pool-catch-up"));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! The threads of the pool.
 //!
 //! An unprivileged thread cannot raise its priority, and a new thread inherits that of its creator. So a thread whose poll
-//! moves to the background stays there, and each priority keeps a spare thread, which starts its own successor.
-//! If the system refuses that thread, all others can move to the background or wait for queued jobs. So each priority
+//! is demoted keeps the lower priority, and each priority keeps a spare thread, which starts its own successor.
+//! If the system refuses that thread, all others can be demoted or wait for queued jobs. So each priority
 //! also has a thread that runs no poll, and only repeats refused starts.
 //!
 //! Deferred writes are flushed when a thread starts or stops taking polls, before the last queued poll, because no
@@ -33,6 +33,7 @@ const POLL_WORK: Work = 5_000;
 fn get_thread_name(priority: Priority) -> &'static str {
     match priority {
         Priority::Foreground => "pool",
+        Priority::CatchUp => "pool-catch-up",
         Priority::Background => "pool-background",
     }
 }
@@ -41,7 +42,7 @@ fn get_thread_name(priority: Priority) -> &'static str {
 pub(super) fn start_first_thread(pool: &'static Pool, priority: Priority) {
     let thread_priority = match priority {
         Priority::Foreground => pool.config.foreground_priority,
-        Priority::Background => pool.config.background_priority,
+        Priority::CatchUp | Priority::Background => pool.config.background_priority,
     };
     start_spare_thread(pool, priority, move || thread_priority.apply_to_current_thread());
     let retry_starts = move || {
@@ -148,10 +149,10 @@ impl Worker {
         self.task.borrow().as_ref().is_some_and(TaskControl::is_cancelled)
     }
 
-    fn move_to_background(&self) {
+    fn demote_poll(&self) {
         metrics::counter!("tidemark_pool_demotions_total").increment(1);
         self.get_slots().release_slot();
-        self.priority.set(Priority::Background);
+        self.priority.set(self.task.borrow().as_ref().map_or(Priority::Background, TaskControl::get_demoted_priority));
         self.pool.config.background_priority.apply_to_current_thread();
         self.get_slots().acquire_slot();
     }
@@ -166,7 +167,7 @@ impl Supervisor for Worker {
             return false;
         }
         if self.priority.get() == Priority::Foreground && used_work > self.pool.config.max_foreground_work {
-            self.move_to_background();
+            self.demote_poll();
         } else {
             self.get_slots().yield_slot();
         }

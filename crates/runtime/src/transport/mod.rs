@@ -12,6 +12,7 @@ mod receiver;
 mod request;
 mod sender;
 mod tls;
+mod turns;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

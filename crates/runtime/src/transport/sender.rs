@@ -18,7 +18,9 @@ use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
+use super::turns::Turns;
 use super::{FRAME_HEADER_BYTES, MAX_FRAME_BYTES, RpcError};
+use crate::pool::Priority;
 use crate::timing::HEARTBEAT_INTERVAL;
 
 /// A write buffer keeps this capacity however little its connection sends.
@@ -26,6 +28,9 @@ const RETAINED_BUFFER_BYTES: usize = 1 << 18;
 
 /// This much queued data is written without waiting for [`Sender::replace_write_delay`].
 const MAX_DELAYED_BYTES: usize = 1 << 16;
+
+/// [`Sender::send_in_turn`] waits while more than this is queued.
+const MAX_BULK_QUEUED_BYTES: usize = 1 << 18;
 
 struct Writer {
     stream: Box<dyn AsyncWrite + Unpin + Send + Sync>,
@@ -109,6 +114,9 @@ impl Queue {
 pub(super) struct Outbox {
     id: usize,
     queue: Mutex<Queue>,
+    turns: Mutex<Turns>,
+    /// Held by the first waiter of each [`Priority`], so a drained buffer wakes no other.
+    turn_locks: [tokio::sync::Mutex<()>; Priority::ALL.len()],
     sent_bytes: metrics::Counter,
     has_data: Notify,
     has_drained: Notify,
@@ -122,6 +130,8 @@ impl Outbox {
         Self {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             queue: Mutex::new(Queue { writer, has_sent_since_heartbeat: true, ..Queue::default() }),
+            turns: Mutex::default(),
+            turn_locks: Default::default(),
             sent_bytes,
             has_data: Notify::new(),
             has_drained: Notify::new(),
@@ -360,6 +370,23 @@ impl<T: Serialize> Sender<T> {
         self.enqueue(|buffer| append_frame(buffer, message))
     }
 
+    /// Queues a bulk `message` once the buffer is nearly empty, so that it delays those of [`Sender::send`] by little more
+    /// than its own size. Waiting messages of [`Priority::CatchUp`] take seven turns for each of [`Priority::Background`].
+    pub async fn send_in_turn(&self, priority: Priority, message: &T) -> Result<(), RpcError> {
+        assert_ne!(priority, Priority::Foreground, "foreground messages do not wait");
+        let (outbox, index) = (&self.0.0, priority as usize);
+        outbox.turns.lock().waiter_counts[index] += 1;
+        scopeguard::defer! {
+            outbox.turns.lock().waiter_counts[index] -= 1;
+            outbox.has_drained.notify_waiters();
+        }
+        let _first_waiter = outbox.turn_locks[index].lock().await;
+        let has_turn =
+            || self.get_queued_bytes() <= MAX_BULK_QUEUED_BYTES && outbox.turns.lock().try_take_turn(priority);
+        self.wait_for_drain(has_turn).await;
+        self.send(message)
+    }
+
     /// Queues an encoded message.
     pub fn send_frame(&self, frame: &Frame<T>) -> Result<(), RpcError> {
         self.enqueue(|buffer| {
@@ -416,9 +443,13 @@ impl<T: Serialize> Sender<T> {
 
     /// Waits until at most `limit_bytes` are queued or the connection is closed.
     pub async fn wait_for_capacity(&self, limit_bytes: usize) {
+        self.wait_for_drain(|| self.get_queued_bytes() <= limit_bytes).await;
+    }
+
+    async fn wait_for_drain(&self, is_ready: impl Fn() -> bool) {
         loop {
             let notified = self.0.0.has_drained.notified();
-            if self.is_closed() || self.get_queued_bytes() <= limit_bytes {
+            if self.is_closed() || is_ready() {
                 return;
             }
             notified.await;

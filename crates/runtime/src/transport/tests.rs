@@ -21,6 +21,28 @@ async fn messages_arrive_in_order_and_queued_ones_precede_the_close() {
     assert!(matches!(receiver.receive().await, Err(RpcError::Disconnected(_))));
 }
 
+#[tokio::test]
+async fn catch_up_messages_pass_waiting_background_messages_without_starving_them() {
+    use crate::pool::Priority::{Background, CatchUp};
+    let (server, client) = (bind_network("a", "d").await, bind_network("b", "d").await);
+    let mut listener = server.listen::<(), String>(Service::Stream);
+    let (sender, _receiver) = client.connect::<String, ()>(server.get_address(), Service::Stream).await.unwrap();
+    let (_sender, mut receiver) = listener.accept().await.unwrap();
+    let [foreground, background, catch_up] = ["f", "b", "c"].map(|letter| letter.repeat(300_000));
+    sender.send(&foreground).unwrap();
+    let messages = [(Background, &background); 3].into_iter().chain([(CatchUp, &catch_up); 10]);
+    let sends = futures::future::join_all(messages.map(|(priority, message)| sender.send_in_turn(priority, message)));
+    let receive_letters = async {
+        sender.send(&foreground).unwrap();
+        let mut letters = String::new();
+        while letters.len() < 15 {
+            letters += &receiver.receive().await.unwrap()[..1];
+        }
+        letters
+    };
+    assert_eq!(futures::future::join(sends, receive_letters).await.1, "ffcccccccbcccbb");
+}
+
 /// Large messages fill the socket, so writes alternate between the threads and the connection's task.
 #[tokio::test]
 async fn batched_and_unbatched_sends_from_several_threads_keep_their_order() {
