@@ -51,3 +51,8 @@ These are single runs of debug builds on a shared machine.
   shows this: whether retries share a scan depends on timing, and the table must be large.
 - With 16 lagging views in the budget, a cheap view of another table waited 5.9 s for a bulk write. The tester's script passes since the first
   change. I expected it to remain for views without a selective filter, but two such variants of the script did not show it.
+
+## Large timestamps in chunks
+
+The announcement, the admission and the measuring pass are gone: journal/decisions/work-classes.md. The consumer's budget remains, and so do the tests in
+`resource_limits`, with their limits. `a_large_timestamp_is_sent_in_chunks_within_the_credit` replaces the test of the announcement.

@@ -1,14 +1,14 @@
 //! Update streams: the changes of partitions, in timestamp order, exactly once.
 //!
 //! A stream has a frontier `f`: it has delivered every update below `f` and none at or above it. Each
-//! message carries whole timestamps and the new frontier, so a stream can be reopened on any replica
-//! that has the changes after `f - 1`. A snapshot counts as the updates at its time; the client keeps
-//! it back until it is complete, and discards a partial one when it switches replicas.
+//! advance completes whole timestamps and has the new frontier, so a stream can be reopened on any replica
+//! that has the changes after `f - 1`. A snapshot or a large timestamp is sent in chunks; the client keeps
+//! them back until an advance completes their time, and discards them when it switches replicas.
 //! It checks that each message starts at its frontier, and fails the stream otherwise.
 //!
 //! Flow control is by credit in bytes, per stream. A stream without credit costs its worker no memory:
-//! it is only a position in the changelog. Credit cannot bound a message with one large timestamp, so the worker
-//! announces that, and sends it once the consumer has admitted it.
+//! it is only a position in the changelog, which may be inside a timestamp. The client returns the credit of
+//! chunks once it has the memory for their whole timestamp.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +19,9 @@ use tidemark_expr::Mfp;
 use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
 
 use crate::replica::Refusal;
+
+/// The most credit that a stream has.
+pub const WINDOW_BYTES: i64 = 1 << 20;
 
 /// One input of an update stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,8 +76,10 @@ pub enum StreamRequest {
         start: StreamStart,
         /// The bytes that are added to the stream's credit.
         credit_bytes: i64,
-        /// The stream is refused instead of receiving a larger message.
+        /// The stream is refused instead of receiving a larger timestamp or chunk of a snapshot.
         max_message_bytes: usize,
+        /// Whether the stream starts as after [`StreamRequest::Promote`].
+        is_serving: bool,
     },
     /// The consumers of this connection need nothing before it is published, so writes may wait for
     /// `delay`, or until the worker reports its upper.
@@ -94,8 +99,8 @@ pub enum StreamRequest {
         /// The stream, among those of the connection.
         id: u64,
     },
-    /// Answers one [`StreamResponse::LargeTimestamp`].
-    Admit {
+    /// The consumer has been current, so reads depend on it. While it is behind, it goes before snapshots and replays.
+    Promote {
         /// The stream, among those of the connection.
         id: u64,
     },
@@ -127,12 +132,12 @@ pub enum StreamResponse {
         /// The reason.
         refusal: Refusal,
     },
-    /// The changes at the stream's frontier wait for [`StreamRequest::Admit`].
-    LargeTimestamp {
-        /// The stream, among those of the connection.
-        id: u64,
-        /// Their size. For changes on disk, it is that before the stream's transformation.
-        byte_count: usize,
+    /// A part of the changes at the frontier of some streams. Their next `Advance` completes that time.
+    Chunk {
+        /// The streams with their updates. See [`measure_chunk_credit_bytes`] for a chunk without any.
+        group: StreamGroup,
+        /// An estimate of the size of the timestamp's later updates.
+        remaining_bytes: usize,
     },
 }
 
@@ -148,4 +153,10 @@ pub struct StreamGroup {
 /// Returns the credit that `batches` consume. Both ends compute it.
 pub fn measure_credit_bytes(batches: &[UpdateBatch]) -> i64 {
     batches.iter().map(|batch| batch.get_byte_size() as i64).sum()
+}
+
+/// Returns the credit that a [`StreamResponse::Chunk`] with `batches` consumes. An empty one takes the whole window, for a
+/// worker that must not read a timestamp from disk before the client has the memory for it.
+pub fn measure_chunk_credit_bytes(batches: &[UpdateBatch]) -> i64 {
+    if batches.is_empty() { WINDOW_BYTES } else { measure_credit_bytes(batches) }
 }

@@ -67,6 +67,13 @@ impl RowBatch {
         Self { entry_count, bytes: self.bytes.split_to(prefix_bytes) }
     }
 
+    /// Removes the first `entry_count` entries in constant time. They must have exactly `byte_size`, as those that
+    /// [`RowBatch::split_prefix`] has returned for an equal batch.
+    pub fn skip_prefix(&mut self, entry_count: usize, byte_size: usize) {
+        self.entry_count -= entry_count;
+        self.bytes = self.bytes.slice(byte_size..);
+    }
+
     pub(crate) fn as_bytes(&self) -> &[u8] {
         &self.bytes
     }

@@ -34,6 +34,8 @@ const FLAG_CHOICES: &[(&str, &str, &[&str])] = &[
     ("ingest", "checkpoint-bytes", &["512", "1000000000"]),
     ("ingest", "max-uncut-bytes", &["256", "4096"]),
     ("ingest", "max-parked-peeks", &["16"]),
+    ("ingest", "stream-chunk-bytes", &["16", "256", "4096"]),
+    ("compute", "stream-chunk-bytes", &["16", "256", "4096"]),
     ("compute", "rebuild-lookback", &["0s", "200ms"]),
     ("compute", "max-parked-peeks", &["16"]),
     ("frontend", "cache-bytes", &["0", "200000"]),
@@ -74,6 +76,8 @@ impl Scenario {
     /// Returns the default cluster with all sessions, under `schedule`.
     pub fn for_schedule(seed: u64, schedule: Vec<Step>) -> Self {
         let has_serving_workers = schedule.iter().flatten().any(|fault| fault.target == Target::Serving);
+        // The tables are too small for chunks of the default size.
+        let chunked_roles: &[_] = if seed.is_multiple_of(2) { &["ingest", "compute"] } else { &[] };
         Self {
             environment: Config {
                 network_delay: build_stalls((0.3, 1)),
@@ -83,7 +87,7 @@ impl Scenario {
                 free_disk_bytes: 1 << 30,
             },
             topology: if has_serving_workers { Topology::WITH_SERVING } else { Topology::DEFAULT },
-            node_flags: Vec::new(),
+            node_flags: chunked_roles.iter().map(|role| (*role, "--stream-chunk-bytes=16".into())).collect(),
             exceeds_history_budget: false,
             workload: WorkloadOptions {
                 seed,

@@ -31,6 +31,7 @@ const COUNTERS: &[(&str, &str, &str)] = &[
     ("leader changes", "tidemark_raft_leader_changes_total", ""),
     (RELAYED_MESSAGES, "tidemark_feed_messages_sent_total", ""),
     ("snapshot installs", "tidemark_raft_snapshot_installs_total", ""),
+    ("stream chunks", "tidemark_stream_chunks_total", ""),
     ("stream switches", "tidemark_stream_switches_total", ""),
     ("view rebuilds", "tidemark_view_rebuilds_total", ""),
     (SPILLS, "tidemark_history_spills_total", ""),

@@ -74,7 +74,8 @@ impl RunOptions {
         Self {
             platform: Arc::new(platform),
             topology: None,
-            node_flags: Vec::new(),
+            // With this size, the larger bulk writes are sent in chunks.
+            node_flags: vec![("ingest", "--stream-chunk-bytes=16384".into())],
             workload: WorkloadOptions::new(seed, 10_000),
             settle_time,
             omits_bulk_writes: false,

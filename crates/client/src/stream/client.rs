@@ -12,8 +12,8 @@ use tidemark_repr::{Timestamp, UpdateBatch};
 use tidemark_runtime::Service;
 use tokio::sync::Semaphore;
 
+use super::chunk_budget::{ChunkBudget, ChunkReservation};
 use super::consumer::{CheckContext, Consumer, ConsumerState, MIN_STALL_CHECKS, WaitingReader};
-use super::large_timestamps::{LargeTimestamps, create_budget};
 use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError};
 use crate::ClusterView;
@@ -27,8 +27,8 @@ const REVIEW_PERIOD: u64 = 100;
 pub struct StreamOptions {
     /// See [`StreamClient::with_write_delay`].
     pub write_delay: Duration,
-    /// A worker fails a stream with 54000 instead of sending it a larger message. A message has whole
-    /// timestamps, so credit alone does not bound it.
+    /// A worker fails a stream with 54000 instead of sending it a larger timestamp. A reader receives whole
+    /// timestamps, so credit alone does not bound one.
     pub max_message_bytes: usize,
 }
 
@@ -42,7 +42,7 @@ struct ClientState {
     cluster: ClusterView,
     links: LinkPool<StreamRoute>,
     options: StreamOptions,
-    large_timestamp_budget: Option<Arc<Semaphore>>,
+    chunk_budget: Option<ChunkBudget>,
     next_stream_id: AtomicU64,
     consumers: Mutex<Vec<Weak<Consumer>>>,
 }
@@ -108,16 +108,16 @@ impl StreamClient {
     /// Creates a client whose streams receive large timestamps a few at a time. Each reader must ask for the next advance
     /// as soon as it has processed one.
     pub fn with_shared_budget(cluster: impl Into<ClusterView>) -> Self {
-        Self::start(cluster.into(), StreamOptions::default(), Some(create_budget()))
+        Self::start(cluster.into(), StreamOptions::default(), Some(ChunkBudget::new()))
     }
 
-    fn start(cluster: ClusterView, options: StreamOptions, large_timestamp_budget: Option<Arc<Semaphore>>) -> Self {
+    fn start(cluster: ClusterView, options: StreamOptions, chunk_budget: Option<ChunkBudget>) -> Self {
         let links = LinkPool::new(&cluster, Service::Stream);
         let state = Arc::new(ClientState {
             cluster,
             links,
             options,
-            large_timestamp_budget,
+            chunk_budget,
             next_stream_id: AtomicU64::new(0),
             consumers: Mutex::default(),
         });
@@ -168,7 +168,7 @@ impl StreamClient {
     }
 
     fn open_consumer(&self, mut state: ConsumerState) -> UpdateStream {
-        state.large_timestamps.budget = self.0.large_timestamp_budget.clone();
+        state.chunk_reservation.budget = self.0.chunk_budget.clone();
         let consumer = Arc::new(Mutex::new(state));
         self.0.check_consumers(std::slice::from_ref(&consumer), false);
         self.0.consumers.lock().push(Arc::downgrade(&consumer));
@@ -210,7 +210,7 @@ impl UpdateStream {
             let result = state.take_advance().transpose();
             if result.is_none() {
                 state.waiting_reader = Some(WaitingReader { waker: context.waker().clone(), max_handled_upper });
-                state.admit_large_timestamp();
+                state.reserve_chunks();
             }
             result.map_or(Poll::Pending, Poll::Ready)
         })
@@ -235,6 +235,6 @@ impl Drop for UpdateStream {
         // A network thread may still reference the consumer.
         state.inline_handler = None;
         state.snapshot_budget = None;
-        state.large_timestamps = LargeTimestamps::default();
+        state.chunk_reservation = ChunkReservation::default();
     }
 }

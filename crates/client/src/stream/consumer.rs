@@ -7,21 +7,23 @@ use std::task::Waker;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidemark_protocol::replica::Refusal;
-use tidemark_protocol::stream::{StreamRequest, StreamSource, StreamStart, measure_credit_bytes};
+use tidemark_protocol::stream::{
+    StreamRequest, StreamSource, StreamStart, WINDOW_BYTES, measure_chunk_credit_bytes, measure_credit_bytes,
+};
 use tidemark_repr::memory::{MemoryReservation, NodeMemory};
 use tidemark_repr::{NodeId, PartitionId, Timestamp, UpdateBatch, planted, prefetch_value};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::chunk_budget::ChunkReservation;
 use super::generations::InputResolver;
-use super::large_timestamps::LargeTimestamps;
 use super::merger::Merger;
 use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError, StreamOptions};
 use crate::cluster::{ClusterView, Routing, find_final_refusal, is_log_majority_down};
 use crate::link::{Link, LinkPool};
 
-/// The most bytes of one source that are in flight or buffered, apart from one message and a snapshot.
-pub(super) const WINDOW_BYTES: i64 = 1 << 20;
+/// Chunks need a reservation once they have used this much credit. The rest of the window covers the grant's round trip.
+const MAX_UNRESERVED_BYTES: i64 = WINDOW_BYTES / 4;
 /// The number of checks within the stall timeout. Counting checks instead of time keeps a pause of this process from
 /// being blamed on the worker.
 pub(super) const MIN_STALL_CHECKS: u32 = 5;
@@ -51,7 +53,7 @@ pub(super) enum SourceEvent<'a> {
     SnapshotChunk(&'a UpdateBatch),
     Advance { batches: &'a [UpdateBatch], lower: Timestamp, upper: Timestamp },
     Refused(&'a Refusal),
-    LargeTimestamp(usize),
+    Chunk { batches: &'a [UpdateBatch], remaining_bytes: usize },
 }
 
 /// A source's stream on one replica. Dropping it closes that stream.
@@ -60,8 +62,10 @@ struct Attempt {
     link: Arc<Link<StreamRoute>>,
     /// The worker's credit once it has received every grant, less what has arrived here.
     credit_bytes: i64,
-    /// The size of the timestamp at the frontier, while the worker waits for its admission.
-    announced_bytes: Option<usize>,
+    /// The estimate of the latest chunk, until an advance completes its timestamp.
+    remaining_bytes: Option<usize>,
+    /// The credit that the chunks of that timestamp have used since the last reservation.
+    unreserved_bytes: i64,
     has_responded: bool,
     silent_check_count: u32,
     /// The link's response count at the previous check.
@@ -116,9 +120,11 @@ pub(super) struct ConsumerState {
     pub summarize_chunk: Option<fn(&UpdateBatch) -> UpdateBatch>,
     /// Covers the later updates until the reader takes them.
     backlog_memory: MemoryReservation,
-    pub large_timestamps: LargeTimestamps,
-    /// False only if no attempt has `announced_bytes`.
-    may_have_announcement: bool,
+    pub chunk_reservation: ChunkReservation,
+    /// False only if no attempt has [`MAX_UNRESERVED_BYTES`].
+    may_need_reservation: bool,
+    /// Whether the reader has been current. See [`StreamRequest::Promote`].
+    is_serving: bool,
     failure: Option<StreamError>,
     pub waiting_reader: Option<WaitingReader>,
     pub inline_handler: Option<InlineHandler>,
@@ -142,8 +148,9 @@ impl ConsumerState {
             snapshot_budget: None,
             summarize_chunk: None,
             backlog_memory: MemoryReservation::default(),
-            large_timestamps: LargeTimestamps::default(),
-            may_have_announcement: false,
+            chunk_reservation: ChunkReservation::default(),
+            may_need_reservation: false,
+            is_serving: false,
             failure: None,
             waiting_reader: None,
             inline_handler: None,
@@ -162,26 +169,42 @@ impl ConsumerState {
         }
     }
 
-    /// Admits the timestamp that the reader waits for, once every source that lacks it has announced it.
-    pub fn admit_large_timestamp(&mut self) {
+    /// Reserves the memory of the timestamp that the reader waits for, once every source that lacks it has begun it, and
+    /// returns the credit of its chunks.
+    pub fn reserve_chunks(&mut self) {
         let (is_waiting, timestamp) = (self.waiting_reader.is_some(), self.merger.get_delivered_upper());
         let is_processed = is_waiting && self.declined_advance.is_none();
-        self.large_timestamps.release_share(if is_processed { timestamp } else { 0 });
-        if !self.may_have_announcement || !is_processed {
+        self.chunk_reservation.release_share(if is_processed { timestamp } else { 0 });
+        if !self.may_need_reservation || !is_processed {
             return;
         }
-        let get_announced_bytes = |source: &Source| source.attempt.as_ref()?.announced_bytes;
-        let blocking = self.sources.iter().enumerate().filter(|(index, _)| self.merger.is_blocking(*index));
-        let byte_count: Option<usize> = blocking.map(|(_, source)| get_announced_bytes(source)).sum();
-        if byte_count.is_some_and(|byte_count| byte_count > 0 && self.large_timestamps.try_admit(timestamp, byte_count))
+        let needs_reservation = |source: &Source| {
+            source.attempt.as_ref().is_some_and(|attempt| attempt.unreserved_bytes >= MAX_UNRESERVED_BYTES)
+        };
+        let blocking: SmallVec<[_; 8]> =
+            (0..self.sources.len()).filter(|index| self.merger.is_blocking(*index)).collect();
+        let get_remaining_bytes = |index: &usize| self.sources[*index].attempt.as_ref()?.remaining_bytes;
+        if blocking.iter().any(|index| needs_reservation(&self.sources[*index]))
+            && let Some(remaining_bytes) = blocking.iter().map(get_remaining_bytes).sum::<Option<usize>>()
+            && self.chunk_reservation.try_reserve_bytes(timestamp, self.merger.get_backlog_bytes() + remaining_bytes)
         {
-            let blocking = self.sources.iter_mut().enumerate().filter(|(index, _)| self.merger.is_blocking(*index));
-            for attempt in blocking.filter_map(|(_, source)| source.attempt.as_mut()) {
-                attempt.announced_bytes = None;
-                attempt.link.send(&StreamRequest::Admit { id: attempt.id });
+            for index in blocking {
+                self.sources[index].attempt.iter_mut().for_each(|attempt| attempt.unreserved_bytes = 0);
+                self.grant_credit(index);
             }
         }
-        self.may_have_announcement = self.sources.iter().any(|source| get_announced_bytes(source).is_some());
+        self.may_need_reservation = self.sources.iter().any(needs_reservation);
+    }
+
+    /// Tells the workers once the reader has its snapshot and is current.
+    fn promote_if_current(&mut self, routing: &Routing) {
+        let is_current = |start| matches!(start, StreamStart::After { time } if time >= routing.pace.overdue);
+        if !self.is_serving && is_current(self.merger.get_restart_point()) {
+            self.is_serving = true;
+            for attempt in self.sources.iter().filter_map(|source| source.attempt.as_ref()) {
+                attempt.link.send(&StreamRequest::Promote { id: attempt.id });
+            }
+        }
     }
 
     fn release_backlog_memory(&mut self) {
@@ -257,7 +280,7 @@ impl ConsumerState {
             };
             self.release_backlog_memory();
         }
-        self.admit_large_timestamp();
+        self.reserve_chunks();
         let has_work = self.declined_advance.is_some() || self.merger.has_advance() || self.failure.is_some();
         self.waiting_reader.take_if(|_| has_work).map(|reader| reader.waker)
     }
@@ -269,9 +292,9 @@ impl ConsumerState {
     fn grant_credit(&mut self, index: usize) {
         let free_bytes = self.get_free_bytes(index);
         let Some(attempt) = self.sources.get_mut(index).and_then(|source| source.attempt.as_mut()) else { return };
-        let credit_bytes = free_bytes - attempt.credit_bytes;
+        let credit_bytes = free_bytes - attempt.unreserved_bytes - attempt.credit_bytes;
         if credit_bytes >= WINDOW_BYTES / 4 {
-            attempt.credit_bytes = free_bytes;
+            attempt.credit_bytes += credit_bytes;
             attempt.link.send(&StreamRequest::Grant { id: attempt.id, credit_bytes });
         }
     }
@@ -311,11 +334,15 @@ impl ConsumerState {
                 }
             }
             SourceEvent::Refused(refusal) => self.record_refusal(index, id, refusal.clone()),
-            SourceEvent::LargeTimestamp(byte_count) => {
-                if self.accept_message(index, id, 0, false)
+            SourceEvent::Chunk { batches, remaining_bytes } => {
+                let credit_bytes = measure_chunk_credit_bytes(batches);
+                if self.accept_message(index, id, credit_bytes, false)
+                    && self.admit_batches(index, batches)?
                     && let Some(attempt) = &mut self.sources[index].attempt
                 {
-                    (attempt.announced_bytes, self.may_have_announcement) = (Some(byte_count), true);
+                    attempt.unreserved_bytes += credit_bytes;
+                    (attempt.remaining_bytes, self.may_need_reservation) = (Some(remaining_bytes), true);
+                    self.merger.push_chunk(index, batches).map_err(StreamError::Failed)?;
                 }
             }
         }
@@ -327,6 +354,9 @@ impl ConsumerState {
         let Some(source) = self.sources.get_mut(index) else { return false };
         let Some(attempt) = source.attempt.as_mut().filter(|attempt| attempt.id == id) else { return false };
         attempt.credit_bytes -= byte_count;
+        if is_advance {
+            (attempt.remaining_bytes, attempt.unreserved_bytes) = (None, 0);
+        }
         attempt.silent_check_count = 0;
         source.stall_check_limit = MIN_STALL_CHECKS;
         attempt.has_responded = true;
@@ -363,6 +393,8 @@ impl ConsumerState {
         }
         metrics::counter!("tidemark_stream_suspensions_total").increment(1);
         (self.sources[index].attempt, self.sources[index].is_suspended) = (None, true);
+        self.merger.discard_chunks(index);
+        self.release_backlog_memory();
         self.may_lack_attempt = true;
         Ok(false)
     }
@@ -377,7 +409,7 @@ impl ConsumerState {
             Some(added) => permit.merge(added),
             None => {
                 // The other streams continue with these bytes, without waiting until the reader drops this one.
-                (0..self.sources.len()).for_each(|index| self.merger.discard_partial_snapshot(index));
+                (0..self.sources.len()).for_each(|index| self.merger.discard_chunks(index));
                 self.snapshot_budget = None;
                 return Err(StreamError::SnapshotTooLarge { limit_bytes });
             }
@@ -415,7 +447,8 @@ impl ConsumerState {
             return None;
         }
         self.resolve_sources(&context.routing);
-        self.admit_large_timestamp();
+        self.promote_if_current(&context.routing);
+        self.reserve_chunks();
         // No source is behind the delivered upper, so none is stalled.
         if !self.may_lack_attempt
             && !context.is_review
@@ -487,19 +520,20 @@ impl ConsumerState {
 
     /// Counts this check, and returns a replica to switch to if the current one is silent, lags or is in the other lane.
     fn find_better_replica(&mut self, index: usize, context: &CheckContext<'_>) -> Option<NodeId> {
-        let (frontier, is_in_snapshot) = (self.merger.get_frontier(index), self.merger.has_partial_snapshot(index));
+        let frontier = self.merger.get_frontier(index);
+        let is_in_transfer =
+            self.merger.has_partial_snapshot(index) || self.merger.get_chunk_bytes(index) > WINDOW_BYTES as usize;
         let (source, routing) = (&mut self.sources[index], &context.routing);
         let attempt = source.attempt.as_mut()?;
         let response_count = attempt.link.get_response_count();
         let is_link_active = std::mem::replace(&mut attempt.link_response_count, response_count) != response_count;
         // A worker that sends anything is alive, and reports by itself which of its partitions lag.
-        let may_send = attempt.credit_bytes > 0 && attempt.announced_bytes.is_none();
-        let is_silent = !is_link_active && frontier <= routing.pace.latest && may_send;
+        let is_silent = !is_link_active && frontier <= routing.pace.latest && attempt.credit_bytes > 0;
         attempt.silent_check_count = if is_silent { attempt.silent_check_count + 1 } else { 0 };
-        // A partial snapshot is too costly to abandon early.
+        // A partial snapshot or large timestamp is too costly to abandon early.
         let is_stalled =
-            attempt.silent_check_count >= if is_in_snapshot { MAX_STALL_CHECKS } else { source.stall_check_limit };
-        let is_reviewed = !is_in_snapshot && (context.is_review || frontier <= routing.pace.overdue);
+            attempt.silent_check_count >= if is_in_transfer { MAX_STALL_CHECKS } else { source.stall_check_limit };
+        let is_reviewed = !is_in_transfer && (context.is_review || frontier <= routing.pace.overdue);
         if !is_stalled && !is_reviewed {
             return None;
         }
@@ -529,7 +563,7 @@ impl ConsumerState {
     fn open_source(&mut self, consumer: &Arc<Consumer>, index: usize, node: NodeId, context: &CheckContext<'_>) {
         let Some(link) = context.links.get_link(&context.routing.metadata, node) else { return };
         let (id, credit_bytes) = (context.next_stream_id.fetch_add(1, Ordering::Relaxed), self.get_free_bytes(index));
-        self.merger.discard_partial_snapshot(index);
+        self.merger.discard_chunks(index);
         self.sources[index].is_suspended = false;
         let (source, start) = (self.sources[index].description.clone(), self.merger.get_resume_point(index));
         let route = StreamRoute { consumer: consumer.clone(), index };
@@ -537,13 +571,15 @@ impl ConsumerState {
         if !write_delay.is_zero() {
             link.send(&StreamRequest::AllowDelay { delay: write_delay });
         }
-        let request = StreamRequest::Open { id, source, start, credit_bytes, max_message_bytes };
+        let request =
+            StreamRequest::Open { id, source, start, credit_bytes, max_message_bytes, is_serving: self.is_serving };
         let is_open = link.open_route(id, route, &request).is_ok();
         self.sources[index].attempt = Some(Attempt {
             id,
             link,
             credit_bytes,
-            announced_bytes: None,
+            remaining_bytes: None,
+            unreserved_bytes: 0,
             has_responded: false,
             silent_check_count: 0,
             link_response_count: 0,

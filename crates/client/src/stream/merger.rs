@@ -2,11 +2,10 @@
 
 use std::collections::VecDeque;
 
-use tidemark_protocol::stream::StreamStart;
+use tidemark_protocol::stream::{StreamStart, WINDOW_BYTES};
 use tidemark_repr::shared_bytes::MAX_PINNED_RATIO;
-use tidemark_repr::{SqlError, SqlResult, Timestamp, UpdateBatch, prefetch_value};
+use tidemark_repr::{SqlError, SqlResult, Timestamp, UpdateBatch, planted, prefetch_value};
 
-use super::consumer::WINDOW_BYTES;
 use super::{SourceUpdate, StreamAdvance};
 
 /// A backlog beyond this is copied, so that the receive buffers that a stalled reader pins are about one window.
@@ -21,8 +20,21 @@ struct Source {
     buffered_bytes: usize,
     /// The chunks of a snapshot that is not complete yet.
     partial_snapshot: Vec<UpdateBatch>,
+    /// The updates at `frontier` so far, after the start, and their size.
+    chunks: Vec<UpdateBatch>,
+    chunk_bytes: usize,
     /// The size of the snapshot, complete or not.
     snapshot_bytes: usize,
+}
+
+impl Source {
+    fn keep_batch(&self, batch: &UpdateBatch) -> UpdateBatch {
+        let mut batch = batch.clone();
+        if self.buffered_bytes + self.chunk_bytes > MAX_SHARED_BYTES {
+            batch.rows = batch.rows.copy_unshared();
+        }
+        batch
+    }
 }
 
 pub(super) struct Merger {
@@ -32,7 +44,7 @@ pub(super) struct Merger {
     delivered_upper: Timestamp,
     /// The number of sources whose frontier is not beyond `delivered_upper`.
     blocking_count: usize,
-    /// The sum of the sources' `buffered_bytes`.
+    /// The sum of the sources' `buffered_bytes` and `chunk_bytes`.
     backlog_bytes: usize,
 }
 
@@ -69,6 +81,10 @@ impl Merger {
         self.sources[source].buffered_bytes
     }
 
+    pub fn get_chunk_bytes(&self, source: usize) -> usize {
+        self.sources[source].chunk_bytes
+    }
+
     pub fn get_backlog_bytes(&self) -> usize {
         self.backlog_bytes
     }
@@ -100,8 +116,11 @@ impl Merger {
         self.sources.iter().map(|source| source.snapshot_bytes).sum()
     }
 
-    pub fn discard_partial_snapshot(&mut self, source: usize) {
+    /// Forgets the chunks of an incomplete snapshot or timestamp, which another replica sends again.
+    pub fn discard_chunks(&mut self, source: usize) {
         let source = &mut self.sources[source];
+        source.chunks = Vec::new();
+        self.backlog_bytes -= std::mem::take(&mut source.chunk_bytes);
         let chunks = std::mem::take(&mut source.partial_snapshot);
         source.snapshot_bytes -= chunks.iter().map(UpdateBatch::get_byte_size).sum::<usize>();
     }
@@ -119,7 +138,21 @@ impl Merger {
         Ok(())
     }
 
-    /// Records that `batches` are all updates of `source` from `lower` to `upper`. It fails unless they
+    /// Records `batches` as some of the updates at the frontier of `source`.
+    pub fn push_chunk(&mut self, source: usize, batches: &[UpdateBatch]) -> SqlResult<()> {
+        let source = &mut self.sources[source];
+        for batch in batches {
+            if batch.timestamp != source.frontier || source.frontier == self.start.get_since() {
+                return Err(report_violation(source.frontier, format!("a chunk at {}", batch.timestamp)));
+            }
+            source.chunks.push(source.keep_batch(batch));
+            source.chunk_bytes += batch.get_byte_size();
+            self.backlog_bytes += batch.get_byte_size();
+        }
+        Ok(())
+    }
+
+    /// Records that `batches` are all further updates of `source` from `lower` to `upper`. It fails unless they
     /// continue at the frontier, because an update would be lost, repeated or reordered.
     pub fn push_advance(
         &mut self,
@@ -140,11 +173,13 @@ impl Merger {
             let chunks = std::mem::take(&mut source.partial_snapshot);
             source.batches.extend(chunks.into_iter().filter(|batch| !batch.is_empty()));
         }
+        if source.chunk_bytes > 0 {
+            let skipped_count = usize::from(planted::is_active("lost-first-chunk"));
+            source.batches.extend(std::mem::take(&mut source.chunks).into_iter().skip(skipped_count));
+            source.buffered_bytes += std::mem::take(&mut source.chunk_bytes);
+        }
         for batch in batches {
-            let mut batch = batch.clone();
-            if source.buffered_bytes > MAX_SHARED_BYTES {
-                batch.rows = batch.rows.copy_unshared();
-            }
+            let batch = source.keep_batch(batch);
             source.buffered_bytes += batch.get_byte_size();
             self.backlog_bytes += batch.get_byte_size();
             source.batches.push_back(batch);
@@ -201,7 +236,7 @@ mod tests {
         UpdateBatch::new(timestamp, [(Row::pack([Datum::Int(source as i64)]), 1)].into_iter().collect())
     }
 
-    /// Every source has one update at every time. Replicas restart snapshots.
+    /// Every source has one update at every time. Replicas restart snapshots and chunked timestamps.
     #[test]
     fn updates_are_delivered_once_and_in_order_across_switches() {
         for seed in 0..200 {
@@ -212,14 +247,22 @@ mod tests {
                 let source = random.random_range(0..SOURCE_COUNT);
                 match merger.get_resume_point(source) {
                     StreamStart::Snapshot { .. } | StreamStart::Errors { .. } => {
-                        merger.discard_partial_snapshot(source);
+                        merger.discard_chunks(source);
                         merger.push_snapshot_chunk(source, build_batch(source, AS_OF)).unwrap();
                         if random.random_bool(0.5) {
                             merger.push_advance(source, &[], AS_OF, AS_OF + 1).unwrap();
                         }
                     }
                     StreamStart::After { time } if time + 1 == END => {}
+                    StreamStart::After { time } if random.random_bool(0.3) => {
+                        merger.discard_chunks(source);
+                        merger.push_chunk(source, &[build_batch(source, time + 1)]).unwrap();
+                        if random.random_bool(0.5) {
+                            merger.push_advance(source, &[], time + 1, time + 2).unwrap();
+                        }
+                    }
                     StreamStart::After { time } => {
+                        merger.discard_chunks(source);
                         let lower = time + 1;
                         let upper = END.min(lower + random.random_range(1..6));
                         let batches: Vec<_> = (lower..upper).map(|time| build_batch(source, time)).collect();
@@ -237,6 +280,7 @@ mod tests {
                 |time| (0..SOURCE_COUNT).map(move |source| SourceUpdate { source, batch: build_batch(source, time) });
             assert_eq!(delivered, Vec::from_iter((AS_OF..END).flat_map(list_updates)), "seed {seed}");
             assert!((0..SOURCE_COUNT).all(|source| merger.get_buffered_bytes(source) == 0));
+            assert_eq!(merger.get_backlog_bytes(), 0);
         }
     }
 
@@ -249,6 +293,7 @@ mod tests {
             let batches: Vec<_> = timestamps.iter().map(|timestamp| build_batch(0, *timestamp)).collect();
             assert!(merger.push_advance(0, &batches, lower, upper).is_err(), "{lower}, {upper}, {timestamps:?}");
         }
+        assert!(merger.push_chunk(0, &[build_batch(0, 11)]).is_err());
         assert!(merger.push_snapshot_chunk(0, build_batch(0, 10)).is_err());
         assert_eq!(merger.take_advance(), None);
     }

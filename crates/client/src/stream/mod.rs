@@ -1,9 +1,9 @@
 //! The client of [update streams](tidemark_protocol::stream).
 
+mod chunk_budget;
 mod client;
 mod consumer;
 mod generations;
-mod large_timestamps;
 mod merger;
 mod route;
 

@@ -38,8 +38,9 @@ fn list_events(responses: &[StreamResponse]) -> Vec<(u64, SourceEvent<'_>)> {
                 }
             }
             StreamResponse::Refused { id, refusal } => events.push((*id, SourceEvent::Refused(refusal))),
-            StreamResponse::LargeTimestamp { id, byte_count } => {
-                events.push((*id, SourceEvent::LargeTimestamp(*byte_count)))
+            StreamResponse::Chunk { group, remaining_bytes } => {
+                let event = SourceEvent::Chunk { batches: &group.batches, remaining_bytes: *remaining_bytes };
+                events.extend(group.ids.iter().map(|id| (*id, event)));
             }
         }
     }

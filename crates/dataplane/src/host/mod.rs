@@ -36,7 +36,7 @@ pub use snapshot_requests::SnapshotRequests;
 
 use tidemark_client::ClusterView;
 use tidemark_protocol::replica::PartitionStatus;
-use tidemark_protocol::stream::StreamResponse;
+use tidemark_protocol::stream::{StreamResponse, WINDOW_BYTES};
 
 use crate::history::{FilePurpose, HistoryDirectory, HistoryServer, ReadLimits, maintain_archives};
 use crate::{peek, stream};
@@ -62,6 +62,9 @@ pub struct HostConfig {
     /// The scans for large snapshots of views and subscriptions that a worker runs at a time.
     #[arg(long, default_value_t = Self::default().scan_threads)]
     pub scan_threads: usize,
+    /// The size of a message of an update stream that is behind. A larger timestamp is sent in several.
+    #[arg(long, default_value_t = Self::default().stream_chunk_bytes)]
+    pub stream_chunk_bytes: usize,
 }
 
 impl Default for HostConfig {
@@ -72,6 +75,7 @@ impl Default for HostConfig {
             history_quota_bytes: None,
             max_parked_peeks: 1 << 17,
             scan_threads: (core_count / 2).clamp(1, 4),
+            stream_chunk_bytes: stream::CHUNK_BYTES,
         }
     }
 }
@@ -167,6 +171,10 @@ impl PartitionHost {
         let history = open_history_directory(&path, &config, archive_reporter.is_some());
         let history = history.with_context(|| format!("cannot open {}", path.display()))?;
         anyhow::ensure!(config.scan_threads > 0, "--scan-threads must be at least 1");
+        anyhow::ensure!(
+            (1..=WINDOW_BYTES as usize).contains(&config.stream_chunk_bytes),
+            "--stream-chunk-bytes must be between 1 and {WINDOW_BYTES}"
+        );
         let state = Arc::new(HostState {
             history_client: HistoryClient::new(cluster.clone()),
             cluster,
@@ -253,7 +261,7 @@ impl PartitionHost {
             replaced.retire();
         }
         self.state.has_registered.notify_waiters();
-        HostedPartition { host: self.state.clone(), replica }
+        HostedPartition { host: self.state.clone(), replica, stream_chunk_bytes: self.state.config.stream_chunk_bytes }
     }
 
     /// Refuses requests for the unregistered partition `id` with `error`, until `error` is dropped. A
@@ -336,6 +344,8 @@ async fn accept_connections<Out: Message, In: Message, Serve: Future<Output = ()
 pub struct HostedPartition {
     host: Arc<HostState>,
     replica: Arc<Replica>,
+    /// A copy of the setting, so that an advance need not read `host`.
+    stream_chunk_bytes: usize,
 }
 
 impl HostedPartition {
@@ -358,7 +368,7 @@ impl HostedPartition {
     /// new updates for every stream on the calling thread. Advance several partitions inside one
     /// [`batch_writes`] to share the system calls.
     pub fn advance_upper(&self, upper: Timestamp) {
-        batch_writes(|| self.replica.advance_upper(upper));
+        batch_writes(|| self.replica.advance_upper(upper, self.stream_chunk_bytes));
     }
 
     /// Adds the memory that [`HostedPartition::advance_upper`] uses to `working_set`.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidemark_catalog::Catalog;
 use tidemark_protocol::replica::{PartitionStatus, Refusal};
 use tidemark_repr::{NodeId, PartitionId, Stage, Timestamp, WorkingSet};
@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::snapshot_requests::SnapshotRequests;
 use crate::history::HistoryDirectory;
-use crate::stream::{CatchUpQueue, Fanout, LiveStream};
+use crate::stream::{CatchUpQueue, Fanout, StreamCursor};
 
 /// The hold of a stream that is behind expires after this long without progress.
 const STREAM_HOLD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -28,6 +28,7 @@ const MAX_REQUESTED_TIME_COUNT: usize = 256;
 type HoldState = Mutex<(Timestamp, Instant)>;
 
 /// Keeps the changelog after a time, for a stream that is sending its snapshot or catching up.
+#[derive(Clone)]
 pub(crate) struct StreamHold(Arc<HoldState>);
 
 impl StreamHold {
@@ -42,7 +43,7 @@ struct Waiters {
     /// Each sender is dropped when its timestamp is complete.
     timestamps: BTreeMap<Timestamp, watch::Sender<()>>,
     /// Streams that have received everything below the current upper.
-    joining_streams: Vec<LiveStream>,
+    joining_streams: Vec<StreamCursor>,
     is_retired: bool,
 }
 
@@ -94,7 +95,7 @@ impl Replica {
         }
     }
 
-    pub fn advance_upper(&self, upper: Timestamp) {
+    pub fn advance_upper(&self, upper: Timestamp, chunk_bytes: usize) {
         let mut fanout = self.fanout.lock();
         let mut waiters = self.waiters.lock();
         let lower = self.store.get_upper();
@@ -108,7 +109,7 @@ impl Replica {
         let joining_streams = std::mem::take(&mut waiters.joining_streams);
         drop(waiters);
         fanout.add_streams(joining_streams);
-        fanout.send_changes(&self.store, lower, upper);
+        fanout.send_changes(&self.store, lower, upper, chunk_bytes);
         self.streamed_upper.store(upper, Ordering::Release);
     }
 
@@ -146,11 +147,16 @@ impl Replica {
 
     /// Hands `stream` to the fan-out if it has received exactly the times below the upper. Otherwise
     /// the stream is dropped, which tells its task to continue.
-    pub fn attach_stream(&self, stream: LiveStream, frontier: Timestamp) {
+    pub fn attach_stream(&self, stream: StreamCursor) {
         let mut waiters = self.waiters.lock();
-        if !waiters.is_retired && frontier == self.store.get_upper() {
+        if !waiters.is_retired && stream.get_frontier() == self.store.get_upper() {
             waiters.joining_streams.push(stream);
         }
+    }
+
+    /// Returns the fan-out, unless the replica is retired. The upper does not advance while it is locked.
+    pub fn lock_fanout(&self) -> Option<MutexGuard<'_, Fanout>> {
+        Some(self.fanout.lock()).filter(|_| !self.waiters.lock().is_retired)
     }
 
     pub fn create_stream_hold(&self, since: Timestamp) -> StreamHold {

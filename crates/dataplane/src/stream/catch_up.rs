@@ -1,238 +1,263 @@
-//! Reads the changelog for streams that are behind. Those of one partition share passes over it.
+//! Serves the streams that are behind. Those of one partition and class share [passes](super::pass) over its changelog.
 //!
 //! A pass per stream would cost a thousand filtered views a thousand times the rate of changes, and they
-//! would never catch up. Requests therefore wait in one queue per partition, which is served in rounds. A
-//! round splits its requests into disjoint ranges of the changelog, and gives each request one message, so a
-//! stream that is far behind delays the others by one range. A stream whose functions may be slow gets its
-//! own pass.
+//! would never catch up. Their cursors therefore wait in a queue, which is served in rounds. A round splits its cursors
+//! into disjoint ranges of the changelog, and gives each range one pass, so a stream that is far behind delays the others
+//! by one pass. A cursor returns to the queue until it is current or lacks credit.
 //!
-//! A message has whole timestamps, so a pass copies a large one for each of its streams. Such a timestamp gets a pass
-//! of its own, which keeps only the copies that their filters make small, and measures the others. A stream with a large
-//! copy joins a second pass once its consumer has admitted that size and it has a permit for it.
+//! While a round takes longer than a tick, no pass ends at the upper. So the streams that lack only the changes of the last
+//! round get a final pass during which the upper stands still, and then [join the fan-out](join_fanout).
+//!
+//! A stream whose functions may be slow gets its own passes, and so does one that reads from disk.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
-use smallvec::SmallVec;
-use tidemark_expr::Mfp;
+use smallvec::{SmallVec, smallvec};
 use tidemark_protocol::replica::Refusal;
-use tidemark_protocol::stream::StreamResponse;
-use tidemark_repr::{Timestamp, UpdateBatch};
+use tidemark_protocol::stream::{StreamGroup, StreamResponse, measure_chunk_credit_bytes};
+use tidemark_repr::Timestamp;
+use tidemark_repr::work::run_without_waiting;
+use tidemark_runtime::Sender;
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_store::Changes;
-use tokio::sync::{SemaphorePermit, oneshot};
+use tokio::time::Instant;
 
-use super::server::StreamTask;
-use super::transformation::{CHUNK_BYTES, Transformation};
+use super::cursor::StreamCursor;
+use super::pass::{Delivery, Pass};
+use super::server::{StreamTask, send_heartbeat};
 use super::transformer::has_builtin;
 use crate::history::count_batch_bytes;
-use crate::host::{HostState, Replica};
+use crate::host::Replica;
 use crate::peek::wait_with_reports;
 
-/// The size of the changelog that one pass covers, unless a message is full earlier.
-const PASS_BYTES: usize = 2 << 20;
-
-/// A smaller timestamp costs a stream no more than its credit allows anyway.
-pub(super) const LARGE_TIMESTAMP_BYTES: usize = 1 << 20;
+/// The size of the changelog that one pass covers, in chunks, unless a message is full earlier.
+const PASS_CHUNK_COUNT: usize = 8;
+/// A timestamp of fewer chunks costs a stream no more than its credit allows anyway.
+pub(super) const WINDOW_CHUNK_COUNT: usize = 4;
 /// The copies of large timestamps that may wait for one connection, unless a single one is larger.
 pub(super) const COPY_BUDGET_BYTES: usize = 128 << 20;
+/// How long a round waits for its connections, so that their streams keep sharing passes. A slower one joins a later round.
+const DELIVERY_TIMEOUT: Duration = Duration::from_millis(2);
+/// The least time before and between the passes that stop the partition's writer.
+const JOIN_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The batches of a stream from its frontier to an upper, and that upper.
-type Message = (SmallVec<[UpdateBatch; 1]>, Timestamp);
-type CatchUpResult = Result<PassOutput, Refusal>;
-
-enum PassOutput {
-    Complete(Message),
-    /// The size of a copy that exceeds [`LARGE_TIMESTAMP_BYTES`] and was not admitted.
-    Measured(usize),
-}
-
-impl PassOutput {
-    fn into_message(self) -> Message {
-        let Self::Complete(message) = self else { panic!("a pass has discarded a copy without a limit") };
-        message
-    }
-}
-
-struct Request {
-    /// It is below the partition's upper.
-    frontier: Timestamp,
-    mfp: Arc<Mfp>,
-    /// Whether a large copy is only measured.
-    is_limited: bool,
-    reply: oneshot::Sender<CatchUpResult>,
-}
-
-/// The requests for the next round, at most one per stream. It is `None` while no task runs rounds.
+/// The cursors for the next round of each [`Priority`]. A list is `None` while no task runs its rounds.
 #[derive(Default)]
-pub(crate) struct CatchUpQueue(Mutex<Option<Vec<Request>>>);
+pub(crate) struct CatchUpQueue([Mutex<Option<Vec<StreamCursor>>>; Priority::ALL.len()]);
 
-impl CatchUpQueue {
-    /// Returns whether the caller must start the task that runs rounds.
-    fn push_request(&self, request: Request) -> bool {
-        let mut requests = self.0.lock();
-        let is_idle = requests.is_none();
-        requests.get_or_insert_default().push(request);
-        is_idle
+/// The rounds of one partition and class.
+#[derive(Clone)]
+struct Rounds {
+    replica: Arc<Replica>,
+    priority: Priority,
+    chunk_bytes: usize,
+}
+
+impl Rounds {
+    fn get_queue(&self) -> &Mutex<Option<Vec<StreamCursor>>> {
+        &self.replica.catch_up_queue.0[self.priority as usize]
+    }
+
+    fn submit_cursors(&self, cursors: Vec<StreamCursor>) {
+        let mut queue = self.get_queue().lock();
+        if let Some(queued) = &mut *queue {
+            queued.extend(cursors);
+        } else if !cursors.is_empty() {
+            *queue = Some(cursors);
+            tidemark_runtime::spawn(self.clone().run_rounds());
+        }
     }
 
     /// After `None`, the calling task must end.
-    fn take_requests(&self) -> Option<Vec<Request>> {
-        let mut requests = self.0.lock();
-        requests.take_if(|requests| requests.is_empty());
-        requests.as_mut().map(std::mem::take)
+    fn take_cursors(&self) -> Option<Vec<StreamCursor>> {
+        let mut queue = self.get_queue().lock();
+        queue.take_if(|cursors| cursors.is_empty());
+        queue.as_mut().map(std::mem::take)
+    }
+
+    async fn run_rounds(self) {
+        let mut next_join_at = Instant::now() + JOIN_INTERVAL;
+        while let Some(mut cursors) = self.take_cursors() {
+            let senders = list_senders(&cursors);
+            let run_round = async {
+                if Instant::now() >= next_join_at && cursors.iter().any(|cursor| cursor.is_nearly_current) {
+                    let joining = cursors.extract_if(.., |cursor| cursor.is_nearly_current).collect();
+                    let (replica, chunk_bytes) = (self.replica.clone(), self.chunk_bytes);
+                    let join = move || join_fanout(&replica, joining, chunk_bytes);
+                    cursors.extend(pool::run_job(Priority::Foreground, join).await);
+                    next_join_at = Instant::now() + JOIN_INTERVAL;
+                }
+                self.run_round(cursors).await;
+            };
+            // A client leaves a silent worker.
+            wait_with_reports(Box::pin(run_round), || senders.iter().for_each(|sender| send_heartbeat(sender))).await;
+        }
+    }
+
+    async fn run_round(&self, mut cursors: Vec<StreamCursor>) {
+        let mut transfers = Vec::new();
+        cursors.sort_by_key(|cursor| Reverse(cursor.progress.position));
+        while let Some(frontier) = cursors.last().map(StreamCursor::get_frontier) {
+            let upper = self.replica.store.get_upper();
+            let Ok(changes) = self.replica.store.get_changes(frontier - 1, PASS_CHUNK_COUNT * self.chunk_bytes) else {
+                // Its task reads from disk instead.
+                cursors.pop();
+                continue;
+            };
+            let members = cursors.split_off(cursors.partition_point(|cursor| cursor.get_frontier() >= changes.upper));
+            let (deliveries, unreached) = run_pass(Pass::new(changes, members, self.chunk_bytes), self.priority).await;
+            // Those ahead in the same timestamp wait, or each position in it would need its own passes until its end.
+            let end = deliveries.first().map(|delivery| delivery.cursors[0].progress.position);
+            let partial_timestamp = end.filter(|end| end.is_inside_timestamp()).map(|end| end.timestamp);
+            let (deferred, mut unreached): (Vec<_>, Vec<_>) =
+                unreached.into_iter().partition(|cursor| Some(cursor.get_frontier()) == partial_timestamp);
+            list_senders(&deferred).iter().for_each(|sender| send_heartbeat(sender));
+            self.submit_cursors(deferred);
+            unreached.sort_by_key(|cursor| Reverse(cursor.progress.position));
+            cursors.append(&mut unreached);
+            let start_transfer = |delivery| tidemark_runtime::spawn(self.clone().transfer_delivery(delivery, upper));
+            transfers.extend(deliveries.into_iter().map(start_transfer));
+        }
+        tokio::time::timeout(DELIVERY_TIMEOUT, join_all(transfers)).await.ok();
+    }
+
+    /// Sends `delivery` of a pass that began at `pass_upper`, and queues the cursors that continue.
+    async fn transfer_delivery(self, delivery: Delivery, pass_upper: Timestamp) {
+        let mut cursors = send_delivery(delivery, self.priority).await;
+        let upper = self.replica.store.get_upper();
+        cursors.retain_mut(|cursor| {
+            cursor.is_nearly_current = cursor.get_frontier() >= pass_upper;
+            cursor.get_frontier() < upper && can_send(cursor) && cursor.stream.get_priority() == self.priority
+        });
+        self.submit_cursors(cursors);
     }
 }
 
-/// Ends `changes` before their first large timestamp, or after it if they start with it. In that case it returns its size.
-fn truncate_at_large_timestamp(changes: &mut Changes) -> Option<usize> {
+fn can_send(cursor: &StreamCursor) -> bool {
+    !cursor.is_out_of_credit && !cursor.is_closed()
+}
+
+/// Returns each connection of `cursors` once.
+fn list_senders(cursors: &[StreamCursor]) -> Vec<Arc<Sender<StreamResponse>>> {
+    let senders = BTreeMap::from_iter(cursors.iter().map(|cursor| (cursor.connection_key, &cursor.stream.sender)));
+    senders.into_values().cloned().collect()
+}
+
+async fn run_pass(pass: Pass, priority: Priority) -> (Vec<Delivery>, Vec<StreamCursor>) {
+    let mut pass = Box::new(pass);
+    while pass.needs_evaluation() {
+        pass = pool::run_slice(priority, pass, |pass| pass.run_step()).await;
+    }
+    pass.build_deliveries()
+}
+
+/// Returns the cursors once their messages are queued. A failure has closed the connection, and so ends their streams.
+async fn send_delivery(Delivery { messages, cursors, .. }: Delivery, priority: Priority) -> Vec<StreamCursor> {
+    let sender = &cursors[0].stream.sender;
+    if messages.is_empty() {
+        send_heartbeat(sender);
+    }
+    for message in messages {
+        sender.send_in_turn(priority, &message).await.ok();
+    }
+    cursors.iter().for_each(|cursor| cursor.hold.renew(cursor.get_frontier() - 1));
+    cursors
+}
+
+/// Gives `cursors` one pass under the lock of the fan-out, which takes those that reach the upper. Returns all of them
+/// instead if the fan-out accepts no new [`Mfp`](tidemark_expr::Mfp) at present.
+fn join_fanout(replica: &Replica, cursors: Vec<StreamCursor>, chunk_bytes: usize) -> Vec<StreamCursor> {
+    let Some(mut fanout) = replica.lock_fanout().filter(|fanout| fanout.is_compilation_due()) else { return cursors };
+    let frontier = cursors.iter().map(StreamCursor::get_frontier).min().expect("a stream joins");
+    let Ok(changes) = replica.store.get_changes(frontier - 1, PASS_CHUNK_COUNT * chunk_bytes) else { return cursors };
+    let (deliveries, _) = run_without_waiting(|| Pass::new(changes, cursors, chunk_bytes).build_deliveries());
+    let (upper, mut current) = (replica.store.get_upper(), Vec::new());
+    for Delivery { messages, cursors, .. } in deliveries {
+        messages.iter().for_each(|message| drop(cursors[0].stream.sender.send(message)));
+        current.extend(cursors.into_iter().filter(|cursor| cursor.get_frontier() == upper && can_send(cursor)));
+    }
+    metrics::counter!("tidemark_stream_late_joins_total").increment(current.len() as u64);
+    // The fan-out needs no hold.
+    current.iter().for_each(|cursor| cursor.hold.renew(Timestamp::MAX));
+    fanout.add_streams(current);
+    Vec::new()
+}
+
+/// Sends further changes on the stream of `task`, whose frontier must be a complete time. That can continue after the
+/// return, until `cursor` is dropped.
+pub(super) async fn send_changes(task: &StreamTask, cursor: StreamCursor) -> Result<(), Refusal> {
+    let (store, frontier) = (&task.replica.store, cursor.get_frontier());
+    let (priority, chunk_bytes) = (task.stream.get_priority(), task.host.config.stream_chunk_bytes);
+    if frontier <= store.get_since().max(store.get_as_of()) {
+        return Box::pin(send_history(task, cursor)).await;
+    }
+    if store.get_written_timestamp() >= frontier && !task.stream.mfp.as_deref().is_some_and(has_builtin) {
+        Rounds { replica: task.replica.clone(), priority, chunk_bytes }.submit_cursors(vec![cursor]);
+    } else if let Ok(changes) = store.get_changes(frontier - 1, chunk_bytes) {
+        send_own_pass(task, changes, cursor).await;
+    }
+    Ok(())
+}
+
+/// Returns the cursor, unless the pass has refused its stream.
+async fn send_own_pass(task: &StreamTask, changes: Changes, cursor: StreamCursor) -> Option<StreamCursor> {
+    let priority = task.stream.get_priority();
+    let pass = run_pass(Pass::new(changes, vec![cursor], task.host.config.stream_chunk_bytes), priority);
+    // A client that left a silent worker would start this pass again on each replica, and none would complete it.
+    let (mut deliveries, _) = wait_with_reports(Box::pin(pass), || send_heartbeat(&task.stream.sender)).await;
+    send_delivery(deliveries.pop()?, priority).await.pop()
+}
+
+/// Sends whole timestamps of spilled, archived or restored history. Two reads of those can return different batches, so a
+/// timestamp is sent from one copy, which is kept only once the consumer has the memory for it.
+async fn send_history(task: &StreamTask, mut cursor: StreamCursor) -> Result<(), Refusal> {
+    if cursor.progress.position.is_inside_timestamp() {
+        // The timestamp has left memory. The client discards its chunks, and opens the stream again.
+        return Err(Refusal::Unavailable);
+    }
+    let (stream, frontier, chunk_bytes) = (&task.stream, cursor.get_frontier(), task.host.config.stream_chunk_bytes);
+    let read_prefix = async || {
+        let mut changes = task.host.read_changes(&task.replica, frontier - 1, chunk_bytes).await?;
+        let large_bytes = truncate_at_large_timestamp(&mut changes, frontier, WINDOW_CHUNK_COUNT * chunk_bytes);
+        Ok::<_, Refusal>((changes, large_bytes))
+    };
+    let (changes, _permit) = match read_prefix().await? {
+        (changes, None) => (changes, None),
+        (changes, Some(remaining_bytes)) => {
+            drop(changes);
+            let group = StreamGroup { ids: smallvec![stream.id], batches: SmallVec::new() };
+            stream.consume_credit(measure_chunk_credit_bytes(&group.batches));
+            stream.sender.send(&StreamResponse::Chunk { group, remaining_bytes }).ok();
+            task.wait_for_credit().await;
+            let copy_timestamp = async {
+                let permit = stream.copy_budget.acquire_many(remaining_bytes.min(COPY_BUDGET_BYTES) as u32).await;
+                Ok::<_, Refusal>((read_prefix().await?.0, permit.ok()))
+            };
+            wait_with_reports(Box::pin(copy_timestamp), || send_heartbeat(&stream.sender)).await?
+        }
+    };
+    loop {
+        let batches = changes.batches.iter().filter(|batch| batch.timestamp >= cursor.get_frontier());
+        let changes = Changes { batches: batches.cloned().collect(), upper: changes.upper };
+        match send_own_pass(task, changes, cursor).await {
+            Some(returned) if returned.progress.position.is_inside_timestamp() => cursor = returned,
+            _ => return Ok(()),
+        }
+    }
+}
+
+/// Ends `changes` before their first timestamp above `max_bytes`, or after it if it is `frontier`. In that case it returns
+/// the size of that timestamp.
+fn truncate_at_large_timestamp(changes: &mut Changes, frontier: Timestamp, max_bytes: usize) -> Option<usize> {
     let timestamps = changes.batches.chunk_by(|left, right| left.timestamp == right.timestamp);
     let mut sizes = timestamps.map(|batches| (batches[0].timestamp, count_batch_bytes(batches) as usize));
-    let (timestamp, byte_count) = sizes.find(|(_, byte_count)| *byte_count > LARGE_TIMESTAMP_BYTES)?;
-    let is_first = changes.batches[0].timestamp == timestamp;
-    changes.upper = timestamp + Timestamp::from(is_first);
+    let (timestamp, byte_count) = sizes.find(|(_, byte_count)| *byte_count > max_bytes)?;
+    changes.upper = timestamp.max(frontier + 1);
     changes.batches.retain(|batch| batch.timestamp < changes.upper);
-    is_first.then_some(byte_count)
-}
-
-/// Returns the next message of the stream of `task`, whose `frontier` is a complete time, and a permit to hold until
-/// it is sent.
-pub(super) async fn read_changes(
-    task: &StreamTask,
-    frontier: Timestamp,
-) -> Result<(Message, Option<SemaphorePermit<'_>>), Refusal> {
-    let read_prefix = async || {
-        let mut changes = task.host.read_changes(&task.replica, frontier - 1, CHUNK_BYTES).await?;
-        Ok::<_, Refusal>((truncate_at_large_timestamp(&mut changes), changes))
-    };
-    let (stream, (large_bytes, changes)) = (&task.stream, read_prefix().await?);
-    let Some(mut byte_count) = large_bytes else {
-        return Ok((transform_changes(task, frontier, changes, false).await?.into_message(), None));
-    };
-    if changes.batches[0].timestamp > frontier {
-        return Ok(((SmallVec::new(), changes.batches[0].timestamp), None));
-    }
-    // Changes from disk are a copy too.
-    if stream.mfp.is_none() || frontier <= task.replica.store.get_since() {
-        drop(changes);
-    } else {
-        let measure_copy = Box::pin(transform_changes(task, frontier, changes, true));
-        match wait_with_reports(measure_copy, || send_heartbeat(task)).await? {
-            PassOutput::Complete(message) => return Ok((message, None)),
-            PassOutput::Measured(copy_bytes) => byte_count = copy_bytes,
-        }
-    }
-    stream.sender.send(&StreamResponse::LargeTimestamp { id: stream.id, byte_count }).ok();
-    stream.is_admitted.notified().await;
-    let copy_timestamp = async {
-        let permit = stream.copy_budget.acquire_many(byte_count.min(COPY_BUDGET_BYTES) as u32).await;
-        let message = transform_changes(task, frontier, read_prefix().await?.1, false).await?.into_message();
-        Ok((message, Some(permit.expect("the semaphore is never closed"))))
-    };
-    // The other streams of the connection may all wait too, and a client leaves a silent worker.
-    wait_with_reports(Box::pin(copy_timestamp), || send_heartbeat(task)).await
-}
-
-/// Sends an empty message, which tells the client that this worker is alive.
-fn send_heartbeat(task: &StreamTask) {
-    drop(task.stream.sender.send(&StreamResponse::Advance { lower: 0, upper: 0, groups: SmallVec::new() }));
-}
-
-async fn transform_changes(
-    task: &StreamTask,
-    frontier: Timestamp,
-    changes: Changes,
-    is_limited: bool,
-) -> CatchUpResult {
-    let Some(mfp) = task.stream.mfp.clone().filter(|_| !changes.batches.is_empty()) else {
-        return Ok(PassOutput::Complete((changes.batches.into(), changes.upper)));
-    };
-    let (reply, result) = oneshot::channel();
-    let request = Request { frontier, mfp, is_limited, reply };
-    // Changes from disk are not read a second time, and do not delay the streams that read from memory.
-    if has_builtin(&request.mfp) || frontier <= task.replica.store.get_since() {
-        // A client that left a silent worker would start this pass again on each replica, and none would complete it.
-        wait_with_reports(Box::pin(run_pass(changes, &mut vec![request])), || send_heartbeat(task)).await;
-    } else if task.replica.catch_up_queue.push_request(request) {
-        tidemark_runtime::spawn(run_rounds(task.host.clone(), task.replica.clone()));
-    }
-    result.await.unwrap_or(Err(Refusal::Unavailable))
-}
-
-async fn run_rounds(host: Arc<HostState>, replica: Arc<Replica>) {
-    while let Some(mut requests) = replica.catch_up_queue.take_requests() {
-        requests.sort_unstable_by_key(|request| Reverse(request.frontier));
-        while let Some(oldest) = requests.last() {
-            match host.read_changes(&replica, oldest.frontier - 1, PASS_BYTES).await {
-                Ok(changes) => run_pass(changes, &mut requests).await,
-                Err(refusal) => drop(requests.pop().map(|oldest| oldest.reply.send(Err(refusal)))),
-            }
-        }
-        // The streams that were answered last can join the next round.
-        tokio::task::yield_now().await;
-    }
-}
-
-/// Answers and removes those of `requests` that the pass over `changes` reaches. They are ordered by
-/// descending frontier. The last one is at the start of `changes`, and is always answered.
-async fn run_pass(mut changes: Changes, requests: &mut Vec<Request>) {
-    truncate_at_large_timestamp(&mut changes);
-    let first_index = requests.partition_point(|request| request.frontier >= changes.upper);
-    let mut pass = Box::new(Pass {
-        transformation: Transformation::new(requests[first_index..].iter().map(|request| Some(&*request.mfp))),
-        inputs: changes.batches.into_iter(),
-        last_input_timestamp: None,
-        max_step_bytes: None,
-    });
-    for (index, _) in requests[first_index..].iter().enumerate().filter(|(_, request)| request.is_limited) {
-        pass.transformation.limit_outputs(index, LARGE_TIMESTAMP_BYTES);
-        pass.max_step_bytes = Some(CHUNK_BYTES);
-    }
-    while !pass.is_complete() {
-        pass = pool::run_slice(Priority::Background, pass, |pass| pass.run_step()).await;
-    }
-    let upper = pass.inputs.as_slice().first().map_or(changes.upper, |input| input.timestamp);
-    // A refusal ends the pass after the timestamp that caused it, so every request that is answered needs that time.
-    let end = pass.last_input_timestamp.filter(|_| !pass.transformation.has_room()).map_or(upper, |time| time + 1);
-    while let Some(request) = requests.pop_if(|request| request.frontier < end) {
-        let index = requests.len() - first_index;
-        let discarded_bytes = pass.transformation.find_discarded_bytes(index);
-        let result = pass.transformation.take_outputs(index).map(|mut batches| {
-            batches.retain(|batch| batch.timestamp >= request.frontier);
-            discarded_bytes.map_or(PassOutput::Complete((batches, upper)), PassOutput::Measured)
-        });
-        request.reply.send(result).ok();
-    }
-}
-
-/// Transforms a part of the changelog.
-struct Pass {
-    inputs: std::vec::IntoIter<UpdateBatch>,
-    transformation: Transformation,
-    last_input_timestamp: Option<Timestamp>,
-    /// A step builds the outputs of all streams before it discards any, so a pass with limits takes a batch in parts.
-    max_step_bytes: Option<usize>,
-}
-
-impl Pass {
-    /// A full message ends the pass early, at the next timestamp.
-    fn is_complete(&self) -> bool {
-        let Some(next_input) = self.inputs.as_slice().first() else { return true };
-        self.last_input_timestamp != Some(next_input.timestamp) && !self.transformation.has_room()
-    }
-
-    /// Transforms one batch, and returns whether the pass continues.
-    fn run_step(&mut self) -> bool {
-        let next_part =
-            self.inputs.as_mut_slice().first_mut().zip(self.max_step_bytes).and_then(|(input, max_bytes)| {
-                let is_large = input.rows.get_byte_size() > max_bytes;
-                is_large.then(|| UpdateBatch::new(input.timestamp, input.rows.split_prefix(max_bytes)))
-            });
-        if let Some(input) = next_part.or_else(|| self.inputs.next()) {
-            self.last_input_timestamp = Some(input.timestamp);
-            self.transformation.push_input(&input);
-        }
-        !self.is_complete()
-    }
+    (timestamp == frontier).then_some(byte_count)
 }

@@ -5,7 +5,7 @@
 //! costly streams: one that exceeds a limit is evicted, and served by its own task for a while.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -14,12 +14,11 @@ use tidemark_protocol::stream::{StreamGroup, StreamResponse, measure_credit_byte
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::work::{QUOTA, Work, run_without_waiting};
 use tidemark_repr::{Timestamp, UpdateBatch, WorkingSet};
-use tidemark_runtime::Sender;
 use tidemark_store::{Changes, Partition};
-use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::Instant;
 
-use super::catch_up::{COPY_BUDGET_BYTES, LARGE_TIMESTAMP_BYTES};
+use super::catch_up::{COPY_BUDGET_BYTES, WINDOW_CHUNK_COUNT};
+use super::cursor::StreamCursor;
 use super::transformer::{BatchTransformer, LimitExceeded};
 
 /// A stream is evicted if its functions need more work than this for one batch.
@@ -28,70 +27,10 @@ const EVALUATION_QUOTA: Work = 2 * QUOTA;
 /// views does not cost time quadratic in their number.
 const COMPILATION_DUTY_DIVISOR: u32 = 200;
 const MAX_COMPILATION_PAUSE: Duration = Duration::from_secs(1);
-/// A larger advance is left to the streams' tasks, which [bound their copies](COPY_BUDGET_BYTES).
-const MAX_ADVANCE_BYTES: i64 = 16 << 20;
+/// An advance of more chunks is left to [passes](super::pass), which send it under the credit of each stream.
+const MAX_ADVANCE_CHUNK_COUNT: usize = 64;
 /// The reads of further streams overlap by themselves.
 const PREFETCHED_STREAM_COUNT: usize = 8;
-
-/// The state of a stream that its connection, its task and the fan-out share.
-pub(super) struct OpenStream {
-    pub id: u64,
-    pub mfp: Option<Arc<Mfp>>,
-    /// The same allocation for all streams of a connection.
-    pub sender: Arc<Sender<StreamResponse>>,
-    /// The connection's [`COPY_BUDGET_BYTES`], as one permit per byte.
-    pub copy_budget: Arc<Semaphore>,
-    pub max_message_bytes: usize,
-    pub credit_bytes: AtomicI64,
-    pub has_credit: Notify,
-    /// Notified once for each large timestamp that the consumer admits.
-    pub is_admitted: Notify,
-    pub is_closed: AtomicBool,
-    /// Set by the fan-out when it drops the stream for its cost, and cleared by the task.
-    pub is_evicted: AtomicBool,
-}
-
-impl OpenStream {
-    /// Consumes credit, and returns whether some is left.
-    pub fn consume_credit(&self, byte_count: i64) -> bool {
-        byte_count == 0 || self.credit_bytes.fetch_sub(byte_count, Ordering::AcqRel) > byte_count
-    }
-}
-
-/// A stream in the care of the fan-out. Dropping it returns it to its task.
-pub(crate) struct LiveStream {
-    stream: Arc<OpenStream>,
-    /// Copies of its id and of that of its connection, so that an advance need not read `stream`.
-    id: u64,
-    connection_key: usize,
-    frontier: Timestamp,
-    is_out_of_credit: bool,
-    return_frontier: Option<oneshot::Sender<Timestamp>>,
-}
-
-impl LiveStream {
-    /// Also returns the receiver of the stream's frontier at the time it is dropped.
-    pub(super) fn new(stream: Arc<OpenStream>, frontier: Timestamp) -> (Self, oneshot::Receiver<Timestamp>) {
-        let (sender, receiver) = oneshot::channel();
-        let (id, connection_key) = (stream.id, stream.sender.get_connection_id());
-        (
-            Self { stream, id, connection_key, frontier, is_out_of_credit: false, return_frontier: Some(sender) },
-            receiver,
-        )
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.stream.is_closed.load(Ordering::Relaxed)
-    }
-}
-
-impl Drop for LiveStream {
-    fn drop(&mut self) {
-        if let Some(sender) = self.return_frontier.take() {
-            sender.send(self.frontier).ok();
-        }
-    }
-}
 
 /// The batches of one advance for the streams with the same [`Mfp`].
 type Output = SmallVec<[UpdateBatch; 1]>;
@@ -102,7 +41,7 @@ const UNCHANGED_OUTPUT: usize = 0;
 #[derive(Default)]
 pub(crate) struct Fanout {
     /// Each stream with the index of its output, ordered by connection and then by that index.
-    streams: Vec<(LiveStream, usize)>,
+    streams: Vec<(StreamCursor, usize)>,
     /// The output of each transformation of `transformer`.
     output_indexes: HashMap<Arc<Mfp>, usize>,
     transformer: BatchTransformer,
@@ -114,11 +53,11 @@ pub(crate) struct Fanout {
 
 impl Fanout {
     /// A stream with a new [`Mfp`] is dropped while no compilation is due, and its task tries again.
-    pub fn add_streams(&mut self, streams: Vec<LiveStream>) {
+    pub fn add_streams(&mut self, streams: Vec<StreamCursor>) {
         if streams.is_empty() && !self.may_have_unused_outputs {
             return;
         }
-        let may_compile = self.next_compilation_at.is_none_or(|time| Instant::now() >= time);
+        let may_compile = self.is_compilation_due();
         let mut needs_compilation = self.may_have_unused_outputs;
         for live in streams {
             let output_index =
@@ -133,6 +72,10 @@ impl Fanout {
         }
         self.outputs.resize(self.output_indexes.len() + 1, Output::new());
         self.streams.sort_by_key(|(live, output_index)| (live.connection_key, *output_index));
+    }
+
+    pub(super) fn is_compilation_due(&self) -> bool {
+        self.next_compilation_at.is_none_or(|time| Instant::now() >= time)
     }
 
     /// Gives streams with equal transformations the same output, and drops the unused ones.
@@ -160,16 +103,16 @@ impl Fanout {
     }
 
     /// Sends the changes from `lower`, the frontier of every stream, to `upper`, the upper of `store`.
-    pub fn send_changes(&mut self, store: &Partition, lower: Timestamp, upper: Timestamp) {
+    pub fn send_changes(&mut self, store: &Partition, lower: Timestamp, upper: Timestamp, chunk_bytes: usize) {
         if self.streams.is_empty() {
             return;
         }
         let stream_count = self.streams.len();
         let has_changes = store.get_written_timestamp() >= lower;
         if has_changes {
-            let share_bytes = (COPY_BUDGET_BYTES / self.outputs.len()).max(LARGE_TIMESTAMP_BYTES) as i64;
-            let is_small =
-                |changes: &Changes| measure_credit_bytes(&changes.batches) <= MAX_ADVANCE_BYTES.min(share_bytes);
+            let share_bytes = (COPY_BUDGET_BYTES / self.outputs.len()).max(WINDOW_CHUNK_COUNT * chunk_bytes);
+            let max_bytes = share_bytes.min(MAX_ADVANCE_CHUNK_COUNT * chunk_bytes) as i64;
+            let is_small = |changes: &Changes| measure_credit_bytes(&changes.batches) <= max_bytes;
             let Some(changes) = store.get_changes(lower - 1, usize::MAX).ok().filter(is_small) else {
                 return *self = Self::default();
             };
@@ -208,7 +151,7 @@ impl Fanout {
 }
 
 /// Sends one message to the connection of `streams`. `outputs` is `None` if the partition has no changes.
-fn send_advance(streams: &mut [(LiveStream, usize)], outputs: Option<&[Output]>, lower: Timestamp, upper: Timestamp) {
+fn send_advance(streams: &mut [(StreamCursor, usize)], outputs: Option<&[Output]>, lower: Timestamp, upper: Timestamp) {
     let (mut groups, mut unchanged_ids) = (SmallVec::new(), SmallVec::new());
     for streams in streams.chunk_by_mut(|left, right| left.1 == right.1) {
         let ids = streams.iter().map(|(live, _)| live.id);
@@ -222,6 +165,6 @@ fn send_advance(streams: &mut [(LiveStream, usize)], outputs: Option<&[Output]>,
     }
     // The consumers with changes come first, because they have work to start.
     groups.extend((!unchanged_ids.is_empty()).then(|| StreamGroup { ids: unchanged_ids, batches: SmallVec::new() }));
-    streams.iter_mut().for_each(|(live, _)| live.frontier = upper);
+    streams.iter_mut().for_each(|(live, _)| live.progress.position.timestamp = upper);
     streams[0].0.stream.sender.send(&StreamResponse::Advance { lower, upper, groups }).ok();
 }

@@ -1,7 +1,10 @@
 //! The server of [update streams](tidemark_protocol::stream).
 
 mod catch_up;
+mod cursor;
 mod fanout;
+mod parts;
+mod pass;
 mod predicate_index;
 mod range_index;
 mod server;
@@ -10,5 +13,7 @@ mod transformation;
 mod transformer;
 
 pub(crate) use catch_up::CatchUpQueue;
-pub(crate) use fanout::{Fanout, LiveStream};
+pub(crate) use cursor::StreamCursor;
+pub(crate) use fanout::Fanout;
 pub(crate) use server::serve_connection;
+pub(crate) use transformation::CHUNK_BYTES;

@@ -2,27 +2,28 @@
 //!
 //! Each stream has a task that waits for its [snapshot](super::snapshot) and [catches up](super::catch_up).
 //! Once the stream is up to date the task hands it to the [fan-out](super::fanout) and sleeps, until the stream
-//! runs out of credit. Exactly one of them sends at any time, and the frontier is handed over with the stream.
+//! runs out of credit. Exactly one of them sends at any time, the owner of the stream's [cursor](super::cursor).
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use tidemark_protocol::replica::Refusal;
-use tidemark_protocol::stream::{StreamGroup, StreamRequest, StreamResponse, StreamStart, measure_credit_bytes};
+use tidemark_protocol::stream::{StreamRequest, StreamResponse, StreamStart};
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
-use tidemark_runtime::Connection;
+use tidemark_repr::{PartitionId, Timestamp};
+use tidemark_runtime::pool::Priority;
+use tidemark_runtime::{Connection, Sender};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
-use super::catch_up::{COPY_BUDGET_BYTES, read_changes};
-use super::fanout::{LiveStream, OpenStream};
+use super::catch_up::{COPY_BUDGET_BYTES, send_changes};
+use super::cursor::{OpenStream, Progress, StreamCursor};
 use super::snapshot::{SnapshotContents, SnapshotQueue};
-use super::transformation::{CHUNK_BYTES, check_message_size};
+use super::transformation::check_message_size;
 use crate::host::{HostState, Replica, StreamHold};
 
 /// How long a stream that the fan-out has evicted is served by its task.
@@ -49,7 +50,7 @@ pub(crate) async fn serve_connection(
     let (mut streams, snapshots) = (HashMap::default(), SnapshotQueue::default());
     while let Ok(request) = receiver.receive().await {
         match request {
-            StreamRequest::Open { id, source, start, credit_bytes, max_message_bytes } => {
+            StreamRequest::Open { id, source, start, credit_bytes, max_message_bytes, is_serving } => {
                 let stream = Arc::new(OpenStream {
                     id,
                     mfp: source.mfp,
@@ -58,7 +59,7 @@ pub(crate) async fn serve_connection(
                     max_message_bytes,
                     credit_bytes: AtomicI64::new(credit_bytes),
                     has_credit: Notify::new(),
-                    is_admitted: Notify::new(),
+                    is_serving: AtomicBool::new(is_serving),
                     is_closed: AtomicBool::new(false),
                     is_evicted: AtomicBool::new(false),
                 });
@@ -80,9 +81,9 @@ pub(crate) async fn serve_connection(
                     stream.has_credit.notify_one();
                 }
             }
-            StreamRequest::Admit { id } => {
+            StreamRequest::Promote { id } => {
                 if let Some(StreamGuard { stream, .. }) = streams.get(&id) {
-                    stream.is_admitted.notify_one();
+                    stream.is_serving.store(true, Ordering::Relaxed);
                 }
             }
             StreamRequest::Close { id } => {
@@ -115,26 +116,34 @@ async fn serve_stream(
         StreamStart::Errors { as_of } => snapshots.send_snapshot(task, as_of, SnapshotContents::Errors).await?,
         StreamStart::After { .. } => task,
     };
-    let mut frontier = start.get_since().saturating_add(1);
+    let mut progress = Progress::new(start.get_since().saturating_add(1));
     let mut evicted_until = Instant::now();
+    // A stream that the fan-out has returned gets a pass first, which also fails it if its replica is gone.
+    let mut was_attached = false;
     loop {
+        let frontier = progress.position.timestamp;
         task.hold.renew(frontier - 1);
         task.wait_for_credit().await;
-        if frontier == task.replica.store.get_upper() && Instant::now() >= evicted_until {
-            let (live, returned_frontier) = LiveStream::new(stream.clone(), frontier);
+        let (cursor, returned_progress) = StreamCursor::new(stream.clone(), task.hold.clone(), progress);
+        was_attached = !was_attached && frontier == task.replica.store.get_upper() && Instant::now() >= evicted_until;
+        if was_attached {
             // The fan-out needs no hold.
             task.hold.renew(Timestamp::MAX);
-            task.replica.attach_stream(live, frontier);
-            frontier = returned_frontier.await.map_err(|_| Refusal::Unavailable)?;
-            if stream.is_evicted.swap(false, Ordering::Relaxed) {
-                evicted_until = Instant::now() + EVICTION_DURATION;
-            }
-            task.hold.renew(frontier - 1);
-            task.wait_for_credit().await;
+            task.replica.attach_stream(cursor);
+        } else {
+            task.replica.wait_until_complete(frontier).await?;
+            send_changes(&task, cursor).await?;
         }
-        task.replica.wait_until_complete(frontier).await?;
-        frontier = task.send_changes(frontier).await?;
+        progress = returned_progress.await?;
+        if stream.is_evicted.swap(false, Ordering::Relaxed) {
+            evicted_until = Instant::now() + EVICTION_DURATION;
+        }
     }
+}
+
+/// Sends an empty message, which tells the client that this worker is alive.
+pub(super) fn send_heartbeat(sender: &Sender<StreamResponse>) {
+    sender.send(&StreamResponse::Advance { lower: 0, upper: 0, groups: SmallVec::new() }).ok();
 }
 
 pub(super) struct StreamTask {
@@ -149,31 +158,12 @@ impl StreamTask {
         while self.stream.credit_bytes.load(Ordering::Acquire) <= 0 {
             self.stream.has_credit.notified().await;
         }
-        self.stream.sender.wait_for_capacity(CHUNK_BYTES).await;
     }
 
-    /// Waits for the connection first, so that bulk data delays other streams by one message at most.
-    pub async fn send_message(&self, message: StreamResponse, byte_count: i64) -> Result<(), Refusal> {
+    /// Sends a `message` of the snapshot, which consumes `byte_count` of credit.
+    pub async fn send_snapshot_message(&self, message: StreamResponse, byte_count: i64) -> Result<(), Refusal> {
         check_message_size(byte_count as usize, self.stream.max_message_bytes)?;
-        self.stream.sender.wait_for_capacity(CHUNK_BYTES).await;
         self.stream.consume_credit(byte_count);
-        self.stream.sender.send(&message).map_err(|_| Refusal::Unavailable)
-    }
-
-    pub async fn send_advance(
-        &self,
-        batches: SmallVec<[UpdateBatch; 1]>,
-        lower: Timestamp,
-        upper: Timestamp,
-    ) -> Result<(), Refusal> {
-        let byte_count = measure_credit_bytes(&batches);
-        let groups = smallvec![StreamGroup { ids: smallvec![self.stream.id], batches }];
-        self.send_message(StreamResponse::Advance { lower, upper, groups }, byte_count).await
-    }
-
-    /// Sends one message of the changes from `frontier` onwards, and returns the new frontier.
-    async fn send_changes(&self, frontier: Timestamp) -> Result<Timestamp, Refusal> {
-        let ((batches, upper), _permit) = read_changes(self, frontier).await?;
-        self.send_advance(batches, frontier, upper).await.map(|()| upper)
+        self.stream.sender.send_in_turn(Priority::Background, &message).await.map_err(|_| Refusal::Unavailable)
     }
 }

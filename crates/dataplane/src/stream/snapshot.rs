@@ -15,10 +15,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tidemark_expr::ScalarExpr;
 use tidemark_protocol::replica::Refusal;
-use tidemark_protocol::stream::{StreamResponse, measure_credit_bytes};
+use tidemark_protocol::stream::{StreamGroup, StreamResponse, measure_credit_bytes};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Diff, RowBatch, RowBatchBuilder, SqlError, Timestamp, UpdateBatch};
@@ -26,7 +26,7 @@ use tidemark_runtime::pool::{self, Admission, Priority};
 use tidemark_store::{Scan, Selection};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
-use super::server::StreamTask;
+use super::server::{StreamTask, send_heartbeat};
 use super::transformation::Transformation;
 use super::transformer::has_builtin;
 use crate::peek::wait_with_reports;
@@ -95,7 +95,9 @@ impl SnapshotQueue {
             send_chunk(&task, contents, Ok(SmallVec::new()), as_of, errors).await?;
             task
         };
-        task.send_advance(SmallVec::new(), as_of, as_of + 1).await.map(|()| task)
+        let groups = smallvec![StreamGroup { ids: smallvec![task.stream.id], batches: SmallVec::new() }];
+        task.stream.sender.send(&StreamResponse::Advance { lower: as_of, upper: as_of + 1, groups }).ok();
+        Ok(task)
     }
 
     async fn send_scanned_chunks(
@@ -139,7 +141,7 @@ impl SnapshotQueue {
         tidemark_runtime::spawn(async move {
             tokio::time::sleep(GATHER_DELAY).await;
             while heartbeat.strong_count() > 0 {
-                sender.send(&StreamResponse::Advance { lower: 0, upper: 0, groups: SmallVec::new() }).ok();
+                send_heartbeat(&sender);
                 tokio::time::sleep(GATHER_DELAY).await;
             }
         });
@@ -276,5 +278,5 @@ async fn send_chunk(
     }
     let batch = UpdateBatch { timestamp: as_of, rows: rows.finish(), errors };
     let byte_count = measure_credit_bytes(std::slice::from_ref(&batch));
-    task.send_message(StreamResponse::SnapshotChunk { id: task.stream.id, batch }, byte_count).await
+    task.send_snapshot_message(StreamResponse::SnapshotChunk { id: task.stream.id, batch }, byte_count).await
 }

@@ -1,4 +1,4 @@
-//! Collects the next message of each of several streams that read the same snapshot or changelog.
+//! Collects the next message of each of several streams that read the same snapshot.
 
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
@@ -8,8 +8,8 @@ use tidemark_repr::{SqlError, SqlState, UpdateBatch};
 
 use super::transformer::{BatchTransformer, LimitExceeded, MAX_EXPANSION_BYTES};
 
-/// The target size of a message of a snapshot or of a stream that is behind.
-pub(super) const CHUNK_BYTES: usize = 256 << 10;
+/// The target size of a message of a snapshot, and by default of a stream that is behind.
+pub(crate) const CHUNK_BYTES: usize = 256 << 10;
 /// A larger message would not fit a frame, and so close the connection of other streams.
 const MAX_MESSAGE_BYTES: usize = 900 << 20;
 
@@ -27,7 +27,13 @@ pub(super) fn check_message_size(byte_count: usize, limit_bytes: usize) -> Resul
     Ok(())
 }
 
-fn charge_batch(batch: &UpdateBatch) {
+pub(super) fn build_expansion_refusal() -> Refusal {
+    build_limit_refusal(format!(
+        "the expressions of a view or subscription enlarge one batch of rows by more than {MAX_EXPANSION_BYTES} bytes"
+    ))
+}
+
+pub(super) fn charge_batch(batch: &UpdateBatch) {
     charge_work(estimate_row_work(batch.rows.len(), batch.rows.get_byte_size()));
 }
 
@@ -37,15 +43,9 @@ struct PendingMessage {
     byte_count: usize,
     /// Once it is set, further batches are discarded.
     refusal: Option<Refusal>,
-    /// Above this size, the batches are only counted.
-    max_kept_bytes: Option<usize>,
 }
 
 impl PendingMessage {
-    fn find_discarded_bytes(&self) -> Option<usize> {
-        (self.refusal.is_none() && self.byte_count > self.max_kept_bytes?).then_some(self.byte_count)
-    }
-
     fn push_output(&mut self, output: Result<UpdateBatch, LimitExceeded>) {
         if self.refusal.is_some() {
             return;
@@ -55,14 +55,9 @@ impl PendingMessage {
                 charge_batch(&batch);
                 self.byte_count += batch.get_byte_size();
                 self.batches.push(batch);
-                if self.find_discarded_bytes().is_some() {
-                    self.batches.clear();
-                }
                 check_message_size(self.byte_count, MAX_MESSAGE_BYTES).err()
             }
-            Err(LimitExceeded) => Some(build_limit_refusal(format!(
-                "the expressions of a view or subscription enlarge one batch of rows by more than {MAX_EXPANSION_BYTES} bytes"
-            ))),
+            Err(LimitExceeded) => Some(build_expansion_refusal()),
         };
     }
 }
@@ -88,16 +83,6 @@ impl Transformation {
             transformed_indexes,
             unchanged_indexes,
         }
-    }
-
-    /// Makes the stream at `index` discard all its outputs once they exceed `max_bytes`.
-    pub fn limit_outputs(&mut self, index: usize, max_bytes: usize) {
-        self.messages[index].max_kept_bytes = Some(max_bytes);
-    }
-
-    /// Returns the size of the outputs of the stream at `index`, if it has discarded them.
-    pub fn find_discarded_bytes(&self, index: usize) -> Option<usize> {
-        self.messages[index].find_discarded_bytes()
     }
 
     /// Returns whether every stream takes more input before its message is sent.

@@ -3,17 +3,29 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_client::{StreamClient, StreamError, StreamOptions, UpdateStream};
 use tidemark_dataplane::HostConfig;
 use tidemark_expr::{Comparison, Mfp, ScalarExpr, resolve_function};
-use tidemark_protocol::stream::{StreamSource, StreamStart};
+use tidemark_protocol::stream::{
+    StreamRequest, StreamResponse, StreamSource, StreamStart, WINDOW_BYTES, measure_credit_bytes,
+};
 use tidemark_repr::{Datum, Diff, NodeId, PartitionId, ScalarType, SqlState, TimeZone, Timestamp};
+use tidemark_runtime::{Connection, Service};
 use tidemark_timeline::FrontierException;
 
 use crate::fixture::*;
+
+/// Selects the keys from `first_key` on. It has no filter for 0.
+fn build_filtered_source(partition: PartitionId, first_key: i64) -> StreamSource {
+    let previous_key = ScalarExpr::new_literal(Datum::Int(first_key - 1));
+    let filter = ScalarExpr::new_comparison(Comparison::Gt, ScalarExpr::Column(0), previous_key);
+    StreamSource { partition, mfp: (first_key > 0).then(|| Arc::new(Mfp::new(2).filter([filter]))) }
+}
 
 /// Follows a partition of which [`rewrite_rows`] changes the same keys at every timestamp.
 struct Follower {
@@ -33,10 +45,7 @@ impl Follower {
         changed_row_count: i64,
         as_of: Timestamp,
     ) -> Self {
-        let first_key = ScalarExpr::new_literal(Datum::Int(keys.start - 1));
-        let filter = ScalarExpr::new_comparison(Comparison::Gt, ScalarExpr::Column(0), first_key);
-        let mfp = (keys.start > 0).then(|| Arc::new(Mfp::new(2).filter([filter])));
-        let stream = client.open(vec![StreamSource { partition, mfp }], StreamStart::Snapshot { as_of });
+        let stream = client.open(vec![build_filtered_source(partition, keys.start)], StreamStart::Snapshot { as_of });
         Self { stream, keys, changed_row_count, contents: BTreeMap::new(), upper: as_of }
     }
 
@@ -203,8 +212,8 @@ async fn a_snapshot_that_is_cut_off_restarts_on_another_replica() {
     let client = StreamClient::new(deployment.client_view.clone());
     let mut large = Follower::open(&client, partition, 0..ROW_COUNT, 0, AS_OF);
     // Blocking the client's only thread lets the worker send no more than the initial credit.
-    tokio::time::sleep(std::time::Duration::from_millis(3)).await;
-    std::thread::sleep(std::time::Duration::from_millis(100));
+    tokio::time::sleep(Duration::from_millis(3)).await;
+    std::thread::sleep(Duration::from_millis(100));
     let [first, _second] = workers;
     drop(first);
     deployment.place_view(partition, &[2]);
@@ -354,43 +363,124 @@ async fn streams_are_exact_under_random_faults() {
     futures::future::join_all((0..8).map(run_random_faults)).await;
 }
 
+/// Opens a stream after `AS_OF` for each of `first_keys`, with that key as its id, without a client.
+async fn open_raw_streams(
+    deployment: &Deployment,
+    partition: PartitionId,
+    first_keys: impl Iterator<Item = i64>,
+) -> Connection<StreamRequest, StreamResponse> {
+    let view = &deployment.client_view;
+    let address = view.get_metadata().get_node(NodeId(1)).unwrap().address.clone();
+    let (sender, receiver) = view.network.connect(&address, Service::Stream).await.unwrap();
+    for first_key in first_keys {
+        let request = StreamRequest::Open {
+            id: first_key as u64,
+            source: build_filtered_source(partition, first_key),
+            start: StreamStart::After { time: AS_OF },
+            credit_bytes: WINDOW_BYTES,
+            max_message_bytes: usize::MAX,
+            is_serving: true,
+        };
+        sender.send(&request).unwrap();
+    }
+    (sender, receiver)
+}
+
 #[tokio::test]
-async fn a_large_timestamp_is_admitted_by_its_size_after_the_filter() {
-    use tidemark_protocol::stream::{StreamRequest, StreamResponse};
-    const ROW_COUNT: i64 = 600_000;
+async fn a_large_timestamp_is_sent_in_chunks_within_the_credit() {
+    const ROW_COUNT: i64 = 400_000;
     let deployment = Deployment::start().await;
     let worker = deployment.start_worker(1).await;
     let partition = deployment.create_view("a", &[1]);
     let hosted = load_partition(&worker, partition, 0);
     rewrite_rows(&hosted, AS_OF + 1, ROW_COUNT);
-    let view = &deployment.client_view;
-    let address = view.get_metadata().get_node(NodeId(1)).unwrap().address.clone();
-    let connection = view.network.connect::<StreamRequest, StreamResponse>(&address, tidemark_runtime::Service::Stream);
-    let (sender, mut receiver) = connection.await.unwrap();
-    for (id, row_count, expected_announcement) in [(0, 1_000, false), (1, ROW_COUNT / 2, true)] {
-        let first_key = ScalarExpr::new_literal(Datum::Int(ROW_COUNT - row_count));
-        let filter = ScalarExpr::new_comparison(Comparison::GtEq, ScalarExpr::Column(0), first_key);
-        let source = StreamSource { partition, mfp: Some(Arc::new(Mfp::new(2).filter([filter]))) };
-        let (start, credit_bytes, max_message_bytes) = (StreamStart::After { time: AS_OF }, 1 << 20, usize::MAX);
-        sender.send(&StreamRequest::Open { id, source, start, credit_bytes, max_message_bytes }).unwrap();
-        let mut announced_bytes = None;
-        let batches = loop {
-            match run_with_timeout(receiver.receive()).await.unwrap() {
-                StreamResponse::LargeTimestamp { byte_count, .. } => {
-                    announced_bytes = Some(byte_count);
-                    sender.send(&StreamRequest::Admit { id }).unwrap();
-                }
-                StreamResponse::Advance { groups, .. } => {
-                    if let Some(group) = groups.into_iter().find(|group| !group.batches.is_empty()) {
-                        break group.batches;
-                    }
-                }
-                _ => panic!("the stream has ended"),
+    let (sender, mut receiver) = open_raw_streams(&deployment, partition, 1..2).await;
+    let (mut credit_bytes, mut received_bytes, mut row_count, mut estimates) = (WINDOW_BYTES, 0, 0, Vec::new());
+    let mut is_complete = false;
+    while !is_complete {
+        if credit_bytes <= 0 {
+            let receive_updates =
+                async { while matches!(receiver.receive().await, Ok(StreamResponse::Advance { upper: 0, .. })) {} };
+            assert_pending(receive_updates).await;
+            sender.send(&StreamRequest::Grant { id: 1, credit_bytes: WINDOW_BYTES }).unwrap();
+            credit_bytes += WINDOW_BYTES;
+        }
+        let (group, remaining_bytes) = match run_with_timeout(receiver.receive()).await.unwrap() {
+            StreamResponse::Chunk { group, remaining_bytes } => (group, remaining_bytes as i64),
+            StreamResponse::Advance { mut groups, .. } => {
+                let Some(group) = groups.pop() else { continue };
+                is_complete = true;
+                (group, 0)
             }
+            _ => panic!("the stream has ended"),
         };
-        assert_eq!(batches.iter().map(|batch| batch.rows.len() as i64).sum::<i64>(), row_count);
-        let received_bytes: usize = batches.iter().map(|batch| batch.get_byte_size()).sum();
-        assert_eq!(announced_bytes.is_some(), expected_announcement);
-        assert!(announced_bytes.is_none_or(|byte_count| byte_count.abs_diff(received_bytes) < received_bytes / 10));
+        let byte_count = measure_credit_bytes(&group.batches);
+        assert!(byte_count < WINDOW_BYTES, "a message has {byte_count} bytes");
+        (credit_bytes, received_bytes) = (credit_bytes - byte_count, received_bytes + byte_count);
+        row_count += group.batches.iter().map(|batch| batch.rows.len() as i64).sum::<i64>();
+        estimates.push(received_bytes + remaining_bytes);
     }
+    assert_eq!(row_count, ROW_COUNT - 1);
+    assert!(received_bytes > 2 * WINDOW_BYTES);
+    assert!(estimates.iter().all(|estimate| (estimate - received_bytes).abs() < received_bytes / 10), "{estimates:?}");
+}
+
+/// The replicas have the rows in different orders. The streams are not read at first, so they stop inside the timestamp.
+#[tokio::test]
+async fn streams_that_stop_inside_a_timestamp_are_exact_on_the_same_or_another_replica() {
+    const ROW_COUNT: i64 = 250_000;
+    let deployment = Deployment::start().await;
+    let workers = [deployment.start_worker(1).await, deployment.start_worker(2).await];
+    let partition = deployment.create_view("a", &[1]);
+    let hosted = workers.each_ref().map(|worker| load_partition(worker, partition, 0));
+    let mut rows = Vec::from_iter((0..ROW_COUNT).map(|key| (key, key, 1)));
+    for replica in &hosted {
+        rows.chunks(100_000).for_each(|rows| replica.append(build_batch(AS_OF + 1, rows)));
+        replica.advance_upper(AS_OF + 2);
+        rows.reverse();
+    }
+    let client = StreamClient::with_shared_budget(deployment.client_view.clone());
+    let start = StreamStart::After { time: AS_OF };
+    let streams = [0, 40_000, 1].map(|key| (key, client.open(vec![build_filtered_source(partition, key)], start)));
+    let assert_exact = async |(first_key, mut stream): (i64, UpdateStream)| {
+        let (advance, mut contents) = (run_with_timeout(stream.recv()).await.unwrap(), BTreeMap::new());
+        advance.updates.iter().for_each(|update| add_rows(&mut contents, &update.batch.rows));
+        assert!(contents.into_iter().eq((first_key..ROW_COUNT).map(|key| (vec![key, key], 1))));
+    };
+    let [whole, filtered, mut switched] = streams;
+    assert_pending(std::future::pending::<()>()).await;
+    futures::future::join(assert_exact(whole), assert_exact(filtered)).await;
+    assert_eq!(switched.1.try_recv(), Ok(None));
+    let [first, _second] = workers;
+    drop(first);
+    deployment.place_view(partition, &[2]);
+    assert_exact(switched).await;
+}
+
+/// Each stream has another frontier than the upper whenever a pass ends. Only the fan-out sends single timestamps.
+#[tokio::test]
+async fn streams_join_the_fanout_although_each_pass_takes_longer_than_a_tick() {
+    const STREAM_COUNT: usize = 3000;
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("a", &[1]);
+    let hosted = load_partition(&worker, partition, 1);
+    rewrite_rows(&hosted, AS_OF + 1, 1);
+    let (_sender, mut receiver) = open_raw_streams(&deployment, partition, 1..=STREAM_COUNT as i64).await;
+    let (_stop, stopped) = std::sync::mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        let is_running = |_: &u64| stopped.recv_timeout(Duration::from_micros(200)) == Err(RecvTimeoutError::Timeout);
+        (AS_OF + 2..).take_while(is_running).for_each(|timestamp| rewrite_rows(&hosted, timestamp, 1));
+    });
+    let wait_for_fanout = async {
+        let mut consecutive_count = 0;
+        while consecutive_count < 20 {
+            let Ok(StreamResponse::Advance { lower, upper, groups }) = receiver.receive().await else {
+                panic!("a stream has ended");
+            };
+            let has_all_streams = groups.iter().map(|group| group.ids.len()).sum::<usize>() == STREAM_COUNT;
+            consecutive_count = if has_all_streams && upper == lower + 1 { consecutive_count + 1 } else { 0 };
+        }
+    };
+    run_with_timeout(wait_for_fanout).await;
 }

@@ -96,21 +96,21 @@ fn stream_messages_keep_their_bytes() {
     let starts = [StreamStart::Snapshot { as_of: 5 }, StreamStart::Errors { as_of: 5 }, StreamStart::After { time: 5 }];
     let opens = starts.map(|start| {
         let source = StreamSource { partition: PARTITION, mfp: Some(Arc::new(build_mfp())) };
-        StreamRequest::Open { id: 1, source, start, credit_bytes: 2, max_message_bytes: 3 }
+        StreamRequest::Open { id: 1, source, start, credit_bytes: 2, max_message_bytes: 3, is_serving: true }
     });
     let requests = [
         StreamRequest::AllowDelay { delay: Duration::from_millis(2) },
         StreamRequest::Grant { id: 1, credit_bytes: 2 },
         StreamRequest::Close { id: 1 },
-        StreamRequest::Admit { id: 1 },
+        StreamRequest::Promote { id: 1 },
     ];
     let batch = UpdateBatch { timestamp: 5, rows: build_rows(), errors: vec![(build_error(), 1)] };
-    let group = StreamGroup { ids: smallvec![1, 2], batches: smallvec![batch.clone()] };
+    let build_group = || StreamGroup { ids: smallvec![1, 2], batches: smallvec![batch.clone()] };
     let responses = [
-        StreamResponse::SnapshotChunk { id: 1, batch },
-        StreamResponse::Advance { lower: 4, upper: 7, groups: smallvec![group] },
+        StreamResponse::SnapshotChunk { id: 1, batch: batch.clone() },
+        StreamResponse::Advance { lower: 4, upper: 7, groups: smallvec![build_group()] },
         StreamResponse::Refused { id: 1, refusal: Refusal::Unavailable },
-        StreamResponse::LargeTimestamp { id: 1, byte_count: 2 },
+        StreamResponse::Chunk { group: build_group(), remaining_bytes: 3 },
     ];
     let mut encodings = Encodings::default();
     encodings.add_messages("StreamRequest", opens.into_iter().chain(requests));
