@@ -14,3 +14,13 @@ Cyrillic header, which arrives as one skipped line, and a file without a mark un
 With neither a mark nor `ENCODING`, a truncated file of either byte order still loads no row under `HEADER`.
 
 **Test.** `utf16_lines_that_end_at_their_first_zero_byte_are_refused` (text_types).
+
+## Without a mark or `ENCODING`
+
+Of a big-endian file nothing arrives, and of a little-endian one only the first letter. With `HEADER`, both now give 22P04. Requiring a line
+ending would have refused exports of an empty table that omit the last one. An unterminated header is therefore accepted if it has the column
+names, or a field for each of several columns with a last one that is not empty.
+
+**Cost.** PostgreSQL answers `COPY 0` to empty input with `HEADER`. Those are the bytes of the big-endian case, so it is refused here.
+
+**Tests.** The one above, and `an_absent_or_truncated_header_is_refused` (frontend).

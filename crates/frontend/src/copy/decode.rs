@@ -130,6 +130,9 @@ impl<'a> Decoder<'a> {
     fn decode_delimited(&mut self, bytes: &[u8]) -> SqlResult<()> {
         let options = self.input.options;
         let text = self.decode_characters(bytes)?;
+        if options.has_header {
+            self.check_header_is_complete(&text)?;
+        }
         let part_count = MAX_PART_COUNT.min(text.len() / MIN_PART_BYTES);
         if part_count > 1
             && let Some(parts) = decode_parts(self.input, &text, part_count)
@@ -138,6 +141,29 @@ impl<'a> Decoder<'a> {
             return Ok(());
         }
         self.decode_records(&mut RecordReader::new(&text, options), text.len(), options.has_header)
+    }
+
+    /// Fails if `text` has no header, or ends inside it. A UTF-16 file without a byte order mark arrives so from psql, and
+    /// would load no row.
+    fn check_header_is_complete(&self, text: &str) -> SqlResult<()> {
+        let mut fields = Vec::new();
+        let message = match RecordReader::new(text, self.input.options).read_record(&mut fields) {
+            Ok(false) => "HEADER is set, but the input is empty",
+            Ok(true) if !text.contains(['\n', '\r']) && !self.has_all_header_fields(&fields) => {
+                "HEADER is set, but the input ends inside the header"
+            }
+            // `decode_records` reports an error with its column.
+            _ => return Ok(()),
+        };
+        Err(build_format_error(message).with_hint(
+            "Check that the file is complete. If it is UTF-16, convert it to UTF-8: psql's \\copy truncates each line at its first zero byte.",
+        ))
+    }
+
+    /// Returns whether `fields` has a name for each column. A single name must match, because any prefix is one field too.
+    fn has_all_header_fields(&self, fields: &[Field<'_>]) -> bool {
+        let (names, expected) = self.list_header_names(fields);
+        names == expected || names.len() == expected.len() && matches!(&names[..], [_, .., last] if !last.is_empty())
     }
 
     /// Decodes the records of `reader` that start before the byte position `end`.

@@ -191,3 +191,17 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_absent_or_truncated_header_is_refused() {
+    let options = CopyOptions { has_header: true, ..CopyOptions::new(CopyFormat::Csv) };
+    for (text, expected) in
+        [("", "is empty"), ("\\.\n", "is empty"), ("i", "inside the header"), ("id,", "inside the header")]
+    {
+        let error = decode_bytes(&options, false, text.as_bytes()).unwrap_err();
+        assert!(error.message.ends_with(expected), "{text:?}: {error:?}");
+    }
+    for text in ["id,note", "number,remark", "i\n", "\n"] {
+        assert_eq!(decode_bytes(&options, false, text.as_bytes()), Ok(Vec::new()), "{text:?}");
+    }
+}

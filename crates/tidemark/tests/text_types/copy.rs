@@ -156,5 +156,8 @@ async fn utf16_lines_that_end_at_their_first_zero_byte_are_refused() {
             assert_eq!(load_rows(&client, "cities", &options, &input).await.unwrap(), ["Oslo", "Рига"]);
             assert_eq!(load_rows(&client, "cities", &options, &truncate_lines(&input)).await, Err("22021".into()));
         }
+        let unmarked_input: Vec<u8> = "name\nOslo\n".encode_utf16().flat_map(encode_unit).collect();
+        let result = load_rows(&client, "cities", "FORMAT csv, HEADER", &truncate_lines(&unmarked_input)).await;
+        assert_eq!(result, Err("22P04".into()));
     }
 }
