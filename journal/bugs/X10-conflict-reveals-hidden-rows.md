@@ -27,3 +27,21 @@ that case, but every lookup of a missing key would still starve. I did not build
 Its deadline is that of the whole temporal view unless it selects by key. Roles that may read the tables are unaffected.
 
 **Tests.** `a_conflict_does_not_depend_on_a_hidden_value` and `a_deadline_does_not_depend_on_a_hidden_value` (access).
+
+## A lookup must prove that its keys are visible
+
+A view that only filters one table leaked too: a lookup recorded its key, not its filter. It now records the filter, which no hidden row passes.
+
+Below other barriers, the exemption that was not built above is now the rule. The read set counts the keys looked up in each table, and subtracts
+those that a result proves visible. A table with a remainder counts as read whole. Counting first makes a failed or cancelled query safe without
+further code. A result proves one key per row if the table occurs once in the plan, contributes to every result row and no operator repeats its
+rows. If one can repeat them, it proves one key. "The result is not empty" would have been wrong: `id IN (1, 2)`, `count(*)` and `UNION ALL SELECT 1` all return a row.
+
+The queries for the deadline select by key only if the statement returned a row, and only by equalities that fix a whole key. A list or a part of
+a key can include hidden rows.
+
+**Cost.** A transaction that looks up a missing key through such a view, and writes, conflicts with the whole table. The experiment above gives the size:
+3 of 50 commits beside 70 writes a second. So does a lookup on the inner side of an outer join. With a temporal view, its deadline query scans the table.
+Lookups of visible rows and read-only transactions cost what they did.
+
+**Tests.** `a_conflict_does_not_distinguish_a_hidden_key_from_an_absent_one` and `a_deadline_does_not_distinguish_a_hidden_key_from_an_absent_one` replace the script.

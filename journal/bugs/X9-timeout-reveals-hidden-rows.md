@@ -46,3 +46,17 @@ A temporal filter below a barrier holds the rows that a slow predicate above it 
 **Tests.** `a_slow_predicate_sees_no_hidden_row` and `a_join_looks_up_no_key_of_a_hidden_row` (access),
 `a_slow_expression_of_a_materialized_view_sees_no_hidden_row` (access), and
 `one_hidden_row_does_not_decide_whether_the_memory_limit_is_exceeded` (query). The third way has no test, since only a duration shows it.
+
+## Calls on fixed-width arguments only
+
+`ILIKE` on the hidden text was 16 to 22 times slower for the right price, and in PostgreSQL it was not. The conclusion above, that no rule closes
+the leak, mixed two channels. The number of hidden rows that an index finds is one, and PostgreSQL shares it. The size of one hidden value is the
+other, and it amplifies a single row. "Linear in the statement" had bounded the work per stored byte, not per row.
+
+**Fix.** A cast or a function passes a barrier only if all its argument types have a fixed width (`variable_width.rs`). The same holds for the view's
+own expressions that pushdown would substitute into the predicate. Comparisons and prefix tests end with their shorter operand, so lookups and
+index ranges stay. The rule stands beside `has_bounded_cost` and not in it, because a gate is a barrier too, and hides nothing.
+
+**Cost.** `LIKE '%x%'` and `jsonb` lookups now run above a barrier that does more than filter one table, after the rows were fetched.
+
+**Test.** `only_calls_on_fixed_width_values_and_comparisons_pass_a_barrier` reads the plan, and replaces the timed script.

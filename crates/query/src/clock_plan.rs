@@ -11,10 +11,10 @@ use tidemark_catalog::Catalog;
 use tidemark_expr::clock::{ClockComparison, uses_mz_now};
 use tidemark_expr::{ColumnOrder, ContextValue, Finishing, Function, JoinKind, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Datum, SqlError, SqlResult};
-use tidemark_sql::optimizer::optimize_with_barriers;
+use tidemark_sql::optimizer::{BarrierPushdown, optimize_with_barriers};
 
 use crate::PreparedQuery;
-use crate::hidden_rows::{HiddenRows, has_hidden_tables};
+use crate::hidden_rows::{HiddenRows, has_hidden_tables, requires_visible_rows};
 use crate::view_definition::find_definition;
 
 /// A query that depends on `mz_now()`.
@@ -27,6 +27,8 @@ pub(crate) struct ClockPlan {
     pub context_values: Vec<ContextValue>,
     /// Planned on first use, because only transactions that write need them.
     bound_queries: OnceLock<SqlResult<Vec<BoundQuery>>>,
+    /// Present if a result row proves that the keys which the query names are visible. They may then select the bounds.
+    keyed_bound_queries: Option<OnceLock<SqlResult<Vec<BoundQuery>>>>,
 }
 
 /// A comparison, and the query for its least bound that has a breakpoint in the future.
@@ -61,7 +63,16 @@ impl ClockPlan {
             }
         });
         let has_hidden_rows = has_hidden_tables(relation, catalog, user);
-        Some(Arc::new(Self { relation: relation.clone(), has_hidden_rows, context_values, bound_queries }))
+        let may_use_keys =
+            has_hidden_rows && bound_queries.get().is_none() && requires_visible_rows(relation, catalog, user);
+        let keyed_bound_queries = may_use_keys.then(OnceLock::new);
+        Some(Arc::new(Self {
+            relation: relation.clone(),
+            has_hidden_rows,
+            context_values,
+            bound_queries,
+            keyed_bound_queries,
+        }))
     }
 
     /// Returns the collections that the query names.
@@ -69,17 +80,18 @@ impl ClockPlan {
         self.relation.list_collections()
     }
 
-    /// Returns one query for each comparison.
-    pub fn get_bound_queries(&self, catalog: &Catalog) -> SqlResult<&[BoundQuery]> {
-        self.bound_queries.get_or_init(|| self.plan_bound_queries(catalog)).as_deref().map_err(Clone::clone)
+    /// Returns one query for each comparison. `has_rows` is whether the execution has returned a row.
+    pub fn get_bound_queries(&self, has_rows: bool, catalog: &Catalog) -> SqlResult<&[BoundQuery]> {
+        let (queries, pushdown) = match &self.keyed_bound_queries {
+            Some(queries) if has_rows => (queries, BarrierPushdown::WholeKeys),
+            _ if self.has_hidden_rows => (&self.bound_queries, BarrierPushdown::Nothing),
+            _ => (&self.bound_queries, BarrierPushdown::Leakproof),
+        };
+        queries.get_or_init(|| self.plan_bound_queries(pushdown, catalog)).as_deref().map_err(Clone::clone)
     }
 
-    fn plan_bound_queries(&self, catalog: &Catalog) -> SqlResult<Vec<BoundQuery>> {
-        let plan = optimize_with_barriers(
-            expand_temporal_views(self.relation.clone(), catalog),
-            self.has_hidden_rows,
-            catalog,
-        );
+    fn plan_bound_queries(&self, pushdown: BarrierPushdown, catalog: &Catalog) -> SqlResult<Vec<BoundQuery>> {
+        let plan = optimize_with_barriers(expand_temporal_views(self.relation.clone(), catalog), pushdown, catalog);
         let mut analysis = Analysis::default();
         analysis.find_clock_columns(&plan);
         analysis.check_uses()?;
@@ -96,7 +108,7 @@ impl ClockPlan {
             };
             // The plan lacks the comparisons with `mz_now()` and all later operators, which can be what hides a row.
             let hidden_rows = match self.has_hidden_rows {
-                true => HiddenRows::from_collections(plan.list_collections()),
+                true => HiddenRows::from_collections(plan.list_collections(), pushdown == BarrierPushdown::WholeKeys),
                 false => HiddenRows::default(),
             };
             Ok(BoundQuery { comparison, query: PreparedQuery::from_optimized(plan, finishing, hidden_rows, catalog)? })

@@ -12,7 +12,7 @@ use tidemark_sql::optimizer::{Analyzer, COLLECTION_ROW_COUNT, optimize, prune_co
 use crate::clock_plan::ClockPlan;
 use crate::executor::{LoweringMode, PrefixJoin, Program, is_produced_in_order, lower_query};
 use crate::explain::{explain_fetches, explain_finishing, explain_plan};
-use crate::hidden_rows::HiddenRows;
+use crate::hidden_rows::{HiddenRows, RowSource};
 
 /// An optimized and lowered query. It is valid while the collections that it reads and their indexes do not change.
 #[derive(Debug)]
@@ -24,6 +24,8 @@ pub struct PreparedQuery {
     own_writes_program: OnceLock<SqlResult<Arc<Program>>>,
     collections: Vec<CollectionId>,
     hidden_rows: HiddenRows,
+    /// The collections with hidden rows of which a result row proves a key visible.
+    pub(crate) row_sources: Vec<RowSource>,
     /// The relations that the statement names and that are not among `collections`, such as plain views.
     pub(crate) inlined_relations: Vec<CollectionId>,
     system_relations: Vec<String>,
@@ -149,6 +151,7 @@ impl PreparedQuery {
             clock_plan: None,
             gated_plan: None,
             next_attempt: None,
+            row_sources: hidden_rows.list_row_sources(&plan, catalog),
             hidden_rows,
             plan,
             finishing,

@@ -21,6 +21,7 @@ use super::finishing::RowLimit;
 use super::program::Slot;
 use super::scratch::use_scratch;
 use crate::KeyedPeek;
+use crate::hidden_rows::ReadScope;
 
 /// Bounds the size of a peek request. More keys become several peeks, or a scan if no index has them.
 pub(crate) const MAX_KEYS_PER_PEEK: usize = 16_384;
@@ -43,8 +44,7 @@ pub(crate) struct Fetch {
     pub(super) limit: Option<RowLimit>,
     /// A filter on stored rows that every row passes that affects the result.
     pub(super) read_filter: Mfp,
-    /// Whether the fetch counts as a read of all rows, because conflicts by its filter or keys would reveal hidden ones.
-    pub(crate) reads_whole_table: bool,
+    pub(crate) read_scope: ReadScope,
     /// The predicates that read no column.
     pub(super) constant_predicates: Vec<ScalarExpr>,
     pub(super) output: Slot,

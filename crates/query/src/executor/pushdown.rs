@@ -299,7 +299,6 @@ impl<'a> Lowering<'a> {
         };
         let has_constant_keys = key_slot.is_none_or(|slot| self.is_constant_slot(slot))
             && matches!(&access, Access::Keys(lookup) if *lookup.columns == *item.get_key_columns());
-        let has_hidden_rows = self.hidden_rows.unfiltered_collections.contains(&collection);
         Ok(Fetch {
             item: item.clone(),
             access,
@@ -309,7 +308,7 @@ impl<'a> Lowering<'a> {
             plan_has_parameters: false,
             limit: None,
             read_filter: if item.as_table().is_some() { extract_filter(mfp).project([]) } else { Mfp::default() },
-            reads_whole_table: item.as_table().is_some() && has_hidden_rows && !has_constant_keys,
+            read_scope: self.hidden_rows.choose_read_scope(collection, has_constant_keys),
             constant_predicates: mfp
                 .predicates
                 .iter()

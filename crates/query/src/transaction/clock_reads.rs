@@ -34,6 +34,8 @@ struct ClockRead {
     catalog: Option<Catalog>,
     /// Whether the query failed on a row. The client has seen that, and a savepoint lets it go on.
     has_failed: bool,
+    /// Whether the query returned a row.
+    has_rows: bool,
 }
 
 /// The comparisons with `mz_now()` in expressions that a write evaluates for each of its rows.
@@ -101,16 +103,16 @@ impl Transaction {
         Ok(RowComparisons { comparisons, clock_reads: self.clock_reads.clone(), timestamp: context.timestamp })
     }
 
-    /// Records that the query of `plan` was executed with `parameters`, and ended with `error` if there is one.
+    /// Records that the query of `plan` was executed with `parameters`, and ended with `result`.
     pub(super) async fn record_clock_read(
         &self,
         plan: &Arc<ClockPlan>,
         parameters: Row,
-        error: Option<&SqlError>,
+        result: &SqlResult<Vec<Row>>,
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<()> {
-        if error.is_some_and(|error| !is_data_error(error)) {
+        if result.as_ref().is_err_and(|error| !is_data_error(error)) {
             return Ok(());
         }
         if self.scheduled_commit.is_some() {
@@ -131,7 +133,8 @@ impl Transaction {
             values,
             system_rows: context.system_rows.to_vec(),
             catalog: reads_created_item.then(|| context.catalog.clone()),
-            has_failed: error.is_some(),
+            has_failed: result.is_err(),
+            has_rows: result.as_ref().is_ok_and(|rows| !rows.is_empty()),
         };
         self.clock_reads.pending.lock().push(Arc::new(read));
         if self.needs_validation() || self.clock_reads.pending.lock().len() >= MAX_PENDING_COUNT {
@@ -168,7 +171,7 @@ impl Transaction {
         let parameters = &read.parameters.unpack();
         let (catalog, system_rows) = (read.catalog.as_ref().unwrap_or(context.catalog), &read.system_rows);
         let context = StatementContext { catalog, parameters, values: &values, system_rows, ..*context };
-        for bounds in read.plan.get_bound_queries(catalog)? {
+        for bounds in read.plan.get_bound_queries(read.has_rows, catalog)? {
             let rows = match self.run_query(&bounds.query, &context, source).await {
                 // The comparison has no result, so the transaction has seen none.
                 Err(error) if read.has_failed && is_data_error(&error) => continue,

@@ -92,9 +92,10 @@ impl Transaction {
         source: &impl ReadSource,
     ) -> SqlResult<Vec<Row>> {
         let rows = self.run_query(query, context, source).await;
+        self.record_visible_keys(query, &rows);
         if let Some(plan) = query.clock_plan.as_ref().filter(|_| self.is_recording()) {
             let parameters = context.parameters.iter().copied().collect();
-            Box::pin(self.record_clock_read(plan, parameters, rows.as_ref().err(), context, source)).await?;
+            Box::pin(self.record_clock_read(plan, parameters, &rows, context, source)).await?;
         }
         rows
     }
@@ -159,9 +160,9 @@ impl Transaction {
         }
         for (index, query) in queries.iter().take(results.len()).enumerate() {
             let Ok((query, parameters)) = query else { continue };
+            self.record_visible_keys(query, &results[index]);
             let Some(plan) = query.clock_plan.as_ref().filter(|_| self.is_recording()) else { continue };
-            let recording =
-                self.record_clock_read(plan, parameters.to_row(), results[index].as_ref().err(), context, source);
+            let recording = self.record_clock_read(plan, parameters.to_row(), &results[index], context, source);
             if let Err(error) = Box::pin(recording).await {
                 results.splice(index.., [Err(error)]);
                 break;
@@ -303,11 +304,16 @@ impl Transaction {
         peeks: &[Peek],
         timestamp: Timestamp,
     ) {
-        let mut reads = self.reads.lock();
-        if fetch.reads_whole_table {
-            reads.add_table(&fetch.item);
+        let build_filter = || fetch.bind_read_filter(parameters, slots);
+        self.reads.lock().add_peeks(&fetch.item, peeks, fetch.read_scope, timestamp, build_filter);
+    }
+
+    /// Records which lookups of `query` its `result` proves to have found visible rows.
+    fn record_visible_keys(&self, query: &PreparedQuery, result: &SqlResult<Vec<Row>>) {
+        let row_count = result.as_ref().map_or(0, Vec::len);
+        for source in query.row_sources.iter().filter(|_| self.is_recording()) {
+            self.reads.lock().add_visible_keys(source.collection, source.count_visible_keys(row_count));
         }
-        reads.add_peeks(&fetch.item, peeks, timestamp, || fetch.bind_read_filter(parameters, slots));
     }
 
     /// Returns whether the reads that follow must be recorded and merged with own writes.

@@ -24,6 +24,7 @@ use super::Transaction;
 use super::clock_reads::RowComparisons;
 use super::table_writer::{TableWriter, generate_hidden_key, get_table};
 use crate::executor::MAX_KEYS_PER_PEEK;
+use crate::hidden_rows::ReadScope;
 use crate::{PreparedQuery, ReadSource, StatementContext};
 
 /// Checking and encoding a written row costs about this many operators.
@@ -274,7 +275,7 @@ impl Transaction {
         context: &StatementContext<'_>,
     ) -> SqlResult<(Vec<Peek>, usize)> {
         let (peeks, key_count) = build_key_peeks(item, rows, context.memory_limit_bytes)?;
-        self.reads.lock().add_peeks(item, &peeks, context.timestamp, || None);
+        self.reads.lock().add_peeks(item, &peeks, ReadScope::KeysOrFilter, context.timestamp, || None);
         Ok((peeks, key_count))
     }
 

@@ -12,6 +12,8 @@ use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{CollectionId, PartitionId, Timestamp};
 use tidemark_store::Selection;
 
+use crate::hidden_rows::ReadScope;
+
 /// Beyond this much memory, a further read counts as one of its whole partition. It is about ten million integer keys,
 /// and with the largest writes it still fits one frame.
 const MAX_READ_SET_BYTES: usize = 256 << 20;
@@ -27,6 +29,9 @@ pub(super) struct ReadSet {
     memory: MemoryReservation,
     /// The views read. They count as their base tables, which are resolved only at commit.
     views: BTreeSet<CollectionId>,
+    /// The number of keys looked up with [`ReadScope::KeysIfVisible`], less those that a result has proven visible. A table
+    /// with such a key counts as read whole, which also covers a query that has failed or was cancelled.
+    unproven_key_counts: BTreeMap<CollectionId, usize>,
     /// The relations of the queries. Their definitions were read, even if none of their rows was.
     pub(super) queried_relations: BTreeSet<CollectionId>,
     /// The tables of the statements that write, even if they wrote no row.
@@ -36,11 +41,12 @@ pub(super) struct ReadSet {
 }
 
 impl ReadSet {
-    /// Records `peeks` of `item`. `build_filter` describes their rows if they are no primary key lookups.
+    /// Records `peeks` of `item`. `build_filter` describes their rows unless `scope` lets their primary keys do so.
     pub(super) fn add_peeks(
         &mut self,
         item: &Item,
         peeks: &[Peek],
+        scope: ReadScope,
         timestamp: Timestamp,
         build_filter: impl Fn() -> Option<Mfp>,
     ) {
@@ -49,12 +55,18 @@ impl ReadSet {
             self.views.insert(item.id);
             return;
         };
+        if scope == ReadScope::Table {
+            return self.add_table(item);
+        }
         let filter = LazyCell::new(build_filter);
         for peek in peeks {
+            if let (ReadScope::KeysIfVisible, Selection::Keys { keys, .. }) = (scope, &peek.selection) {
+                *self.unproven_key_counts.entry(item.id).or_default() += keys.len();
+            }
             let reads = self.tables.entry(peek.partition).or_insert_with(|| PartitionReads::new(peek.partition));
             match &peek.selection {
                 _ if reads.is_whole => {}
-                Selection::Keys { columns, keys } if **columns == *table.key_columns => {
+                Selection::Keys { columns, keys } if scope != ReadScope::Filter && **columns == *table.key_columns => {
                     self.byte_size += keys.iter().map(|key| size_of_val(key) + key.get_heap_size()).sum::<usize>();
                     reads.keys.extend_from_slice(keys)
                 }
@@ -76,8 +88,13 @@ impl ReadSet {
         }
     }
 
+    /// Records that `key_count` of the keys that one query has looked up in `table` have visible rows.
+    pub(super) fn add_visible_keys(&mut self, table: CollectionId, key_count: usize) {
+        self.unproven_key_counts.entry(table).and_modify(|count| *count = count.saturating_sub(key_count));
+    }
+
     /// Records all rows of the table `item`.
-    pub(super) fn add_table(&mut self, item: &Item) {
+    fn add_table(&mut self, item: &Item) {
         for index in 0..item.get_partition_count() {
             mark_whole(self.get_partition_mut(PartitionId::new(item.id, index)));
         }
@@ -100,7 +117,8 @@ impl ReadSet {
 
     /// Returns a copy of the reads of each table partition of `catalog`.
     pub(super) fn list_partition_reads(&self, catalog: &Catalog) -> Vec<PartitionReads> {
-        Self { tables: self.tables.clone(), views: self.views.clone(), ..Self::default() }
+        let unproven_key_counts = self.unproven_key_counts.clone();
+        Self { tables: self.tables.clone(), views: self.views.clone(), unproven_key_counts, ..Self::default() }
             .into_partition_reads(catalog)
             .1
     }
@@ -108,6 +126,11 @@ impl ReadSet {
     /// Returns the read timestamp and the reads of each table partition of `catalog`.
     pub(super) fn into_partition_reads(mut self, catalog: &Catalog) -> (Timestamp, Vec<PartitionReads>) {
         self.tables.retain(|partition, _| catalog.get_item(partition.collection).is_some());
+        for (table, key_count) in std::mem::take(&mut self.unproven_key_counts) {
+            if let Some(item) = catalog.get_item(table).filter(|_| key_count > 0) {
+                self.add_table(item);
+            }
+        }
         let views = std::mem::take(&mut self.views);
         for collection in views.into_iter().flat_map(|view| catalog.list_base_tables(view)) {
             for index in 0..catalog.get_item(collection).map_or(1, |item| item.get_partition_count()) {

@@ -10,6 +10,7 @@ use tidemark_repr::ScalarType;
 use super::predicates::Pushdown;
 use super::properties::trace_column;
 use super::scalar::{Constraint, is_constant};
+use super::variable_width::has_variable_width_call;
 use crate::binder::has_one_representation;
 use crate::logical::gate::has_scalar;
 
@@ -20,6 +21,17 @@ const MAX_LITERAL_BYTES: usize = 256;
 const MAX_ARRAY_SEARCH_COUNT: usize = 8;
 /// The functions whose work and result are bounded by the size of their first argument.
 const LOOKUP_FUNCTIONS: [&str; 4] = ["->", "?", "^@", "starts_with"];
+
+/// The predicates that may pass a barrier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BarrierPushdown {
+    /// All that can neither fail nor be slow.
+    Leakproof,
+    /// Equalities with constants that together fix every column of a key.
+    WholeKeys,
+    /// None.
+    Nothing,
+}
 
 impl Pushdown<'_> {
     /// Returns a plan for the rows of `plan` that pass `comparisons`, which compare its columns with constants.
@@ -65,41 +77,47 @@ impl Pushdown<'_> {
             disjunctions.for_each(evaluate_settings_eagerly);
         }
         let is_temporal = is_leakproof && self.keeps_temporal_barriers && hides_rows_by_time(&input);
+        // A gate hides no row.
+        let is_gate = is_gate_input(&input);
+        let is_cheap = |predicate: &ScalarExpr| {
+            is_cheap_predicate(predicate) && (is_gate || !self.depends_on_value_size(&input, predicate))
+        };
+        let equated_columns = Vec::from_iter(predicates.iter().filter_map(find_equated_column));
         let (pushed, remaining): (_, Vec<_>) = predicates.into_iter().partition(|predicate| match predicate {
-            _ if self.pushes_only_keys => self.is_key_equality(&input, predicate),
+            _ if self.barrier_pushdown == BarrierPushdown::Nothing => false,
+            _ if self.barrier_pushdown == BarrierPushdown::WholeKeys => find_equated_column(predicate)
+                .is_some_and(|column| self.is_in_equated_key(&input, column, &equated_columns)),
             _ if self.keeps_barriers && uses_mz_now(predicate) => false,
             _ if is_temporal => {
                 let subject = Constraint::from_predicate(predicate).map_or(predicate, |(subject, _)| subject);
-                is_cheap_predicate(predicate) && subject.is_leakproof() && !uses_mz_now(predicate)
+                is_cheap(predicate) && subject.is_leakproof() && !uses_mz_now(predicate)
             }
-            _ => !is_leakproof || is_single_scan || is_cheap_predicate(predicate),
+            _ => !is_leakproof || is_single_scan || is_cheap(predicate),
         });
         let plan = self.push_through_barrier(input, is_leakproof, pushed, Self::push_predicates);
         if self.keeps_barriers || is_temporal { plan.add_barrier() } else { plan }.filter(remaining)
     }
 
-    /// Returns whether `predicate` equates a key column of `plan` with one or more constants.
-    fn is_key_equality(&self, plan: &RelationExpr, predicate: &ScalarExpr) -> bool {
-        matches!(
-            Constraint::from_predicate(predicate),
-            Some((ScalarExpr::Column(column), Constraint::Compare(Comparison::Eq, _) | Constraint::InArray(_)))
-                if self.is_key_column(plan, *column)
-        )
+    /// Returns whether the duration of `predicate`, once pushed into `plan`, can grow with the size of a value of the row.
+    fn depends_on_value_size(&self, plan: &RelationExpr, predicate: &ScalarExpr) -> bool {
+        let columns = Vec::from_iter(predicate.list_columns());
+        has_variable_width_call(predicate)
+            || self.has_definition(plan, columns, |definition, _| has_variable_width_call(definition))
     }
 
-    /// Returns whether `column` of `plan` copies a column of a collection's key or of a group key.
-    fn is_key_column(&self, plan: &RelationExpr, column: usize) -> bool {
-        match plan {
-            RelationExpr::Get { .. } | RelationExpr::Reduce { .. } => {
-                self.analyzer.find_unique_key(plan).is_some_and(|key| key.contains(&column))
-            }
-            RelationExpr::TopK { group_key, .. } => group_key.contains(&column),
-            RelationExpr::Join { inputs, .. } => {
-                let mut origins = inputs.iter().flat_map(|input| std::iter::repeat(input).zip(0..input.get_arity()));
-                origins.nth(column).is_some_and(|(input, column)| self.is_key_column(input, column))
-            }
-            _ => trace_column(plan, column).is_some_and(|origin| self.is_key_column(origin.input, origin.column)),
-        }
+    /// Returns whether `column` of `plan` copies a part of a collection's key or of a group key, and `equated_columns` copy
+    /// all of that key.
+    fn is_in_equated_key(&self, plan: &RelationExpr, column: usize, equated_columns: &[usize]) -> bool {
+        let (source, column) = find_source_column(plan, column);
+        let key = match source {
+            RelationExpr::Get { .. } | RelationExpr::Reduce { .. } => self.analyzer.find_unique_key(source),
+            RelationExpr::TopK { group_key, .. } => Some(group_key.clone()),
+            _ => None,
+        };
+        let equated = equated_columns.iter().map(|column| find_source_column(plan, *column));
+        let equated =
+            Vec::from_iter(equated.filter_map(|(other, column)| std::ptr::eq(other, source).then_some(column)));
+        key.is_some_and(|key| key.contains(&column) && key.iter().all(|column| equated.contains(column)))
     }
 
     /// Passes the `predicates` that cannot fail to `push`, and applies the others to the rows of `plan`. With
@@ -195,6 +213,26 @@ impl Pushdown<'_> {
             }),
         }
     }
+}
+
+/// Returns the column that `predicate` equates with one constant.
+fn find_equated_column(predicate: &ScalarExpr) -> Option<usize> {
+    match Constraint::from_predicate(predicate)? {
+        (subject, Constraint::Compare(Comparison::Eq, _)) => subject.as_column(),
+        _ => None,
+    }
+}
+
+/// Follows `column` of `plan` down to the first operator that groups its rows or produces that column.
+fn find_source_column(plan: &RelationExpr, column: usize) -> (&RelationExpr, usize) {
+    let origin = match plan {
+        RelationExpr::Reduce { .. } | RelationExpr::TopK { .. } => None,
+        RelationExpr::Join { inputs, .. } => {
+            inputs.iter().flat_map(|input| std::iter::repeat(input).zip(0..input.get_arity())).nth(column)
+        }
+        _ => trace_column(plan, column).map(|origin| (origin.input, origin.column)),
+    };
+    origin.map_or((plan, column), |(input, column)| find_source_column(input, column))
 }
 
 /// Returns whether the barrier around `input` is that of a gate.

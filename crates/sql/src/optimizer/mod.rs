@@ -22,11 +22,12 @@ mod properties;
 pub mod scalar;
 mod simplify;
 mod stages;
+mod variable_width;
 
 use tidemark_catalog::Catalog;
 use tidemark_expr::{RelationExpr, ScalarExpr};
 
-pub use barrier::is_single_scan;
+pub use barrier::{BarrierPushdown, is_single_scan};
 pub(crate) use bindings::is_correlated_input;
 pub use failures::can_operator_fail;
 pub use failures::{can_plan_fail, copies_stored_column};
@@ -67,11 +68,15 @@ pub fn optimize_subset(definition: RelationExpr, comparisons: Vec<ScalarExpr>, c
 /// Like [`optimize`], but keeps each `Barrier` below the comparisons with `mz_now()` that were above it. The input of such
 /// a comparison then has no hidden row.
 ///
-/// The comparisons below a barrier do see hidden rows. With `has_hidden_rows`, the reader can select those only by key.
-pub fn optimize_with_barriers(plan: RelationExpr, has_hidden_rows: bool, catalog: &Catalog) -> RelationExpr {
+/// The comparisons below a barrier do see hidden rows. `barrier_pushdown` limits how the reader can select those.
+pub fn optimize_with_barriers(
+    plan: RelationExpr,
+    barrier_pushdown: BarrierPushdown,
+    catalog: &Catalog,
+) -> RelationExpr {
     run_passes(plan, catalog, false, |pushdown, plan| {
         pushdown.keeps_barriers = true;
-        pushdown.pushes_only_keys = has_hidden_rows;
+        pushdown.barrier_pushdown = barrier_pushdown;
         pushdown.push_predicates(plan, Vec::new())
     })
 }

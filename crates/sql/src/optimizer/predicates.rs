@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use tidemark_catalog::Catalog;
 use tidemark_expr::{Comparison, Function, JoinKind, LocalId, RelationExpr, ScalarExpr, WindowExpr};
 
+use super::barrier::BarrierPushdown;
 use super::growth::{CopyBudget, MAX_ADDED_NODE_COUNT, measure_height, substitute_definitions};
 use super::properties::Analyzer;
 use super::scalar::{Constraint, count_nodes, is_constant, normalize_conjuncts, reads_only, remap_columns};
@@ -28,8 +29,7 @@ pub(super) struct Pushdown<'a> {
     pub(super) budget: CopyBudget,
     /// Whether each `Barrier` remains, with the comparisons of `mz_now()` that were above it.
     pub(super) keeps_barriers: bool,
-    /// Whether only equalities of key columns with constants pass a `Barrier`.
-    pub(super) pushes_only_keys: bool,
+    pub(super) barrier_pushdown: BarrierPushdown,
     /// Whether a `Barrier` over a temporal filter remains.
     pub(super) keeps_temporal_barriers: bool,
 }
@@ -50,7 +50,7 @@ impl<'a> Pushdown<'a> {
             correlated_inputs,
             budget,
             keeps_barriers: false,
-            pushes_only_keys: false,
+            barrier_pushdown: BarrierPushdown::Leakproof,
             keeps_temporal_barriers: false,
         }
     }

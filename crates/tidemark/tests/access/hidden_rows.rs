@@ -145,6 +145,61 @@ async fn a_conflict_does_not_depend_on_a_hidden_value() {
 }
 
 #[tokio::test]
+async fn a_conflict_does_not_distinguish_a_hidden_key_from_an_absent_one() {
+    let (_cluster, superuser, customer) = start_cluster().await;
+    query_rows(&superuser, "INSERT INTO invoices VALUES (4, 1, 10, '', 0)").await;
+    let update = "UPDATE invoices SET memo = memo || 'x' WHERE id = 2";
+    for definition in DEFINITIONS.into_iter().chain([FILTER_DEFINITION]) {
+        define_view(&superuser, definition).await;
+        let expected = if definition == FILTER_DEFINITION { Ok(()) } else { Err("40001".into()) };
+        for template in [
+            "id = KEY",
+            "id IN (1, KEY)",
+            "id = KEY UNION ALL SELECT 1",
+            "id = KEY; SELECT id FROM own WHERE id = 1",
+            "id = 1 AND NOT EXISTS (SELECT FROM own WHERE id = KEY)",
+            "id = 1; SELECT count(*) FROM own WHERE id = KEY",
+            "id = 1; SELECT generate_series(1, 2) FROM own WHERE id IN (1, KEY)",
+        ] {
+            for predicate in ["2", "3"].map(|key| template.replace("KEY", key)) {
+                let result = commit_after_write(&customer, &predicate, &superuser, update).await;
+                assert_eq!(result, expected, "{predicate}, {definition}");
+            }
+        }
+        let insert = "INSERT INTO invoices VALUES (3, 1, 10, '', 0)";
+        assert_eq!(
+            commit_after_write(&customer, "id = 3", &superuser, insert).await,
+            Err("40001".into()),
+            "{definition}"
+        );
+        query_rows(&superuser, "DELETE FROM invoices WHERE id = 3").await;
+        if !definition.contains("mz_now") {
+            assert_eq!(commit_after_write(&customer, "id IN (1, 4)", &superuser, update).await, Ok(()), "{definition}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_calls_on_fixed_width_values_and_comparisons_pass_a_barrier() {
+    let (_cluster, superuser, customer) = start_cluster().await;
+    define_view(&superuser, &DEFINITIONS[1].replace("memo", "memo, memo ILIKE '%x%' AS is_marked")).await;
+    for (predicate, expected) in [
+        ("memo ILIKE '%xy%'", false),
+        ("memo LIKE 'x%y'", false),
+        ("length(memo) = 3", false),
+        ("is_marked", false),
+        ("memo = 'x'", true),
+        ("memo IN ('x', 'y')", true),
+        ("memo LIKE 'x%'", true),
+        ("amount::bigint > 3", true),
+    ] {
+        let plan = query_rows(&customer, &format!("EXPLAIN SELECT id FROM own WHERE {predicate}")).await;
+        let is_pushed = plan.iter().any(|line| line.contains("public.invoices") && line.contains("filter"));
+        assert_eq!(is_pushed, expected, "{predicate}: {plan:#?}");
+    }
+}
+
+#[tokio::test]
 async fn a_join_looks_up_no_key_of_a_hidden_row() {
     let (_cluster, superuser, customer) = start_cluster().await;
     let sql =
@@ -157,22 +212,37 @@ async fn a_join_looks_up_no_key_of_a_hidden_row() {
 
 #[tokio::test]
 async fn a_deadline_does_not_depend_on_a_hidden_value() {
+    check_equal_deadlines("MATERIALIZED VIEW", ["amount = 700", "amount = 701"]).await;
+}
+
+#[tokio::test]
+async fn a_deadline_does_not_distinguish_a_hidden_key_from_an_absent_one() {
+    let checks = ["VIEW", "MATERIALIZED VIEW"].map(|view_kind| check_equal_deadlines(view_kind, ["id = 2", "id = 3"]));
+    futures::future::join_all(checks).await;
+}
+
+/// Asserts that the bound of the hidden invoice ends a transaction that has read `own` by either of `predicates`.
+async fn check_equal_deadlines(view_kind: &str, predicates: [&str; 2]) {
     let (cluster, superuser, customer) = start_cluster().await;
-    let view = format!("CREATE MATERIALIZED VIEW own AS {} AND due < mz_now()", DEFINITIONS[0]);
+    let view = format!("CREATE {view_kind} own AS {} AND due < mz_now()", DEFINITIONS[0]);
     query_rows(&superuser, &format!("{view}; GRANT SELECT ON own TO customer")).await;
-    let sessions = [(customer, 700), (connect_as(&cluster, "customer").await, 701)];
+    let sessions = [(customer, predicates[0]), (connect_as(&cluster, "customer").await, predicates[1])];
     let due = query_integer(&superuser, "SELECT mz_now() FROM own").await + 4000;
     query_rows(&superuser, &format!("UPDATE invoices SET due = {due} WHERE id = 2")).await;
     let mut precedes_due = Vec::new();
-    for (session, amount) in &sessions {
-        query_rows(session, &format!("BEGIN; SELECT id FROM own WHERE amount = {amount}")).await;
+    for (session, predicate) in &sessions {
+        query_rows(session, &format!("BEGIN; SELECT id FROM own WHERE {predicate}")).await;
         precedes_due.push(query_integer(session, "SELECT mz_now()").await <= due);
         query_rows(session, "INSERT INTO receipts VALUES (1)").await;
     }
     while query_integer(&superuser, "SELECT mz_now() FROM own").await <= due {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
-    for ((session, amount), precedes_due) in sessions.iter().zip(precedes_due) {
-        assert_eq!(fetch_result(session, "COMMIT").await.err(), precedes_due.then(|| "40001".into()), "{amount}");
+    for ((session, predicate), precedes_due) in sessions.iter().zip(precedes_due) {
+        assert_eq!(
+            fetch_result(session, "COMMIT").await.err(),
+            precedes_due.then(|| "40001".into()),
+            "{predicate} on a {view_kind}"
+        );
     }
 }
