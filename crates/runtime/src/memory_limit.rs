@@ -23,12 +23,21 @@ fn find_available_bytes(read_file: impl Fn(&Path) -> Option<String>) -> Option<u
     let mut available_bytes =
         find_field(&read_file(Path::new("/proc/meminfo"))?, "MemAvailable:")?.saturating_mul(1024);
     for (directory, limit_bytes) in list_cgroup_limits(&read_file) {
-        // Only anonymous memory counts, because the kernel reclaims the page cache.
-        let statistics = read_file(&directory.join("memory.stat"))?;
-        let used_bytes = find_field(&statistics, "anon").or_else(|| find_field(&statistics, "total_rss"))?;
-        available_bytes = available_bytes.min(limit_bytes.saturating_sub(used_bytes));
+        available_bytes = available_bytes.min(limit_bytes.saturating_sub(find_used_bytes(&read_file, &directory)?));
     }
     Some(available_bytes)
+}
+
+/// Returns the memory of the cgroup at `directory` that the kernel cannot reclaim without swap. That includes tmpfs, socket
+/// buffers and kernel structures. The field `file` counts tmpfs as page cache, and `active_file` and `inactive_file` do not.
+fn find_used_bytes(read_file: &impl Fn(&Path) -> Option<String>, directory: &Path) -> Option<usize> {
+    let (usage, reclaimable_fields): (_, &[&str]) = match read_file(&directory.join("memory.current")) {
+        Some(usage) => (usage, &["active_file", "inactive_file", "slab_reclaimable"]),
+        None => (read_file(&directory.join("memory.usage_in_bytes"))?, &["total_active_file", "total_inactive_file"]),
+    };
+    let statistics = read_file(&directory.join("memory.stat"))?;
+    let reclaimable_bytes = reclaimable_fields.iter().filter_map(|name| find_field(&statistics, name)).sum();
+    Some(usage.trim().parse::<usize>().ok()?.saturating_sub(reclaimable_bytes))
 }
 
 /// Returns the number after `name`, which is the first word of a line of `text`.
@@ -40,15 +49,17 @@ fn find_field(text: &str, name: &str) -> Option<usize> {
 fn list_cgroup_limits(read_file: &impl Fn(&Path) -> Option<String>) -> Vec<(PathBuf, usize)> {
     let mut limits = Vec::new();
     for line in read_file(Path::new("/proc/self/cgroup")).unwrap_or_default().lines() {
-        let (mount, group, file_name) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
-            [_, "", group] => ("/sys/fs/cgroup", group, "memory.max"),
-            [_, "memory", group] => ("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"),
+        let (mount, group, file_names): (_, _, &[&str]) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            // Above `memory.high`, the kernel throttles the allocating threads.
+            [_, "", group] => ("/sys/fs/cgroup", group, &["memory.max", "memory.high"]),
+            [_, "memory", group] => ("/sys/fs/cgroup/memory", group, &["memory.limit_in_bytes"]),
             _ => continue,
         };
         // A container can have its own group at the root of the mount. The value `max` is no limit.
         limits.extend(Path::new(group.trim_start_matches('/')).ancestors().filter_map(|ancestor| {
             let directory = Path::new(mount).join(ancestor);
-            let limit_bytes = read_file(&directory.join(file_name))?.trim().parse().ok()?;
+            let read_limit = |file_name| read_file(&directory.join(file_name))?.trim().parse::<usize>().ok();
+            let limit_bytes = file_names.iter().filter_map(read_limit).min()?;
             Some((directory, limit_bytes))
         }));
     }
@@ -69,19 +80,27 @@ mod tests {
     }
 
     #[test]
-    fn the_page_cache_of_a_cgroup_is_available() {
+    fn only_the_reclaimable_memory_of_a_cgroup_is_available() {
         let find_available_in = |files: &[(&str, &str)]| find_available_bytes(|path| read_file_in(files, path));
         assert_eq!(find_available_in(&[]), Some(3072));
         let version_2 = [
             ("/proc/self/cgroup", "0::/pods/worker\n"),
             ("/sys/fs/cgroup/pods/memory.max", "4096\n"),
-            ("/sys/fs/cgroup/pods/memory.stat", "anon_thp 7\nanon 3000\nfile 1000\n"),
+            ("/sys/fs/cgroup/pods/memory.current", "4000\n"),
+            (
+                "/sys/fs/cgroup/pods/memory.stat",
+                "anon 2000\nfile 1400\nkernel 400\nsock 200\nshmem 500\ninactive_file 600\nactive_file 300\nslab_reclaimable 100\n",
+            ),
         ];
         assert_eq!(find_available_in(&version_2), Some(1096));
         let version_1 = [
             ("/proc/self/cgroup", "4:memory:/\n"),
             ("/sys/fs/cgroup/memory/memory.limit_in_bytes", "2048\n"),
-            ("/sys/fs/cgroup/memory/memory.stat", "rss 1\ntotal_rss_huge 2\ntotal_rss 48\n"),
+            ("/sys/fs/cgroup/memory/memory.usage_in_bytes", "148\n"),
+            (
+                "/sys/fs/cgroup/memory/memory.stat",
+                "active_file 1\ntotal_rss 30\ntotal_shmem 18\ntotal_inactive_file 60\ntotal_active_file 40\n",
+            ),
         ];
         assert_eq!(find_available_in(&version_1), Some(2000));
     }
@@ -95,6 +114,10 @@ mod tests {
             ("/sys/fs/cgroup/pods/memory.max", "4096\n"),
         ];
         assert_eq!(find_limit_in(&version_2), Some(4096));
+        for (value, expected) in [("1024\n", 1024), ("5000\n", 4096), ("max\n", 4096)] {
+            let files = [&version_2[..], &[("/sys/fs/cgroup/pods/memory.high", value)]].concat();
+            assert_eq!(find_limit_in(&files), Some(expected));
+        }
         for (value, expected) in [("2048\n", 2048), ("9223372036854771712\n", 8192)] {
             let groups = ("/proc/self/cgroup", "5:cpu:/\n4:memory:/docker/1\n0::/\n");
             assert_eq!(
