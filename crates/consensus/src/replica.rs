@@ -367,7 +367,8 @@ impl Replica {
             let matched = metrics.replication.as_ref().and_then(|replication| *replication.get(&target)?);
             matched.map(to_position) >= committed
         };
-        let wait = raft.wait(Some(self.get_election_timeout()));
+        // `openraft` measures this timeout on its own clock, which already runs slower on slow links.
+        let wait = raft.wait(Some(self.options.election_timeout));
         wait.metrics(has_caught_up, "the successor holds the committed entries").await.map_err(|_| {
             Error::Unavailable(format!("node {target} has not fsynced the committed entries of {}", self.id))
         })?;

@@ -35,6 +35,8 @@ pub mod process;
 mod signals;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+#[cfg(target_os = "linux")]
+mod socket_owner;
 pub mod task;
 pub mod thread;
 mod thread_priority;
@@ -43,7 +45,7 @@ mod transport;
 
 pub use identity::{DeploymentIdentity, Superseded};
 pub use process::ProcessLocal;
-pub use signals::StopSignals;
+pub use signals::{StopSignals, ignore_file_size_signal};
 pub use task::spawn;
 pub use thread_priority::ThreadPriority;
 pub use transport::{

@@ -97,6 +97,19 @@ impl TcpStream {
         Ok(stream.into())
     }
 
+    /// Fails unless the peer is a local process of this process's Unix user or of root. Only Linux reports the user, so
+    /// every peer passes on other systems.
+    pub(crate) fn check_peer_user(&self) -> anyhow::Result<()> {
+        match &self.0 {
+            #[cfg(target_os = "linux")]
+            Backend::System(stream) => {
+                crate::socket_owner::check_socket_owner(stream.peer_addr()?, stream.local_addr()?)
+            }
+            #[cfg(any(feature = "simulation", not(target_os = "linux")))]
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn into_split(self) -> (ReadHalf, WriteHalf) {
         match self.0 {
             Backend::System(stream) => {

@@ -1,6 +1,12 @@
-//! The signals that ask a process to stop.
+//! The signals whose default action ends a process.
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// Makes a write beyond `RLIMIT_FSIZE` fail with `EFBIG`, like one to a full disk. By default, SIGXFSZ ends the process first.
+pub fn ignore_file_size_signal() {
+    // SAFETY: ignoring a signal has no preconditions.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+}
 
 /// Receives SIGINT and SIGTERM. From its creation on, neither ends the process by itself.
 /// A simulated process receives no signal.

@@ -11,6 +11,7 @@ fn restart_program() -> std::io::Result<std::convert::Infallible> {
 fn main() -> ExitCode {
     // Thousands of client and peer sockets exceed the usual soft limit of 1,024 files.
     rlimit::increase_nofile_limit(u64::MAX).ok();
+    tidemark_runtime::ignore_file_size_signal();
     match tidemark::run_with_large_stack(|| tidemark::run_command(std::env::args_os())) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -42,8 +42,6 @@ fn open_log(path: &Path) -> io::Result<fs::File> {
 impl Platform for LocalPlatform {
     fn spawn_process(&self, spec: ProcessSpec) -> anyhow::Result<Arc<dyn Process>> {
         ensure!(self.binary.is_file(), "the executable {} does not exist", self.binary.display());
-        // SAFETY: ignoring a signal has no preconditions. The node inherits it, so a full disk gives it errors.
-        unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
         // In the caller's process group, a paused node would get SIGHUP when the shell exits. Both wrappers keep the
         // process id. A `pre_exec` hook would need `fork`, which stalls all sessions while it maps a large history.
         let mut command = Command::new("setsid");

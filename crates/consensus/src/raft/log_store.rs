@@ -10,6 +10,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 
+use super::cancelled_read::cancel_read;
 use super::{Types, to_log_id, to_position, to_raft_entry, to_raft_vote, to_stored_entry, to_stored_vote};
 use crate::replica::Replica;
 use crate::wal::READ_BATCH_BYTES;
@@ -46,11 +47,15 @@ impl RaftLogReader<Types> for LogStore {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<EntryOf<Types>>> {
-        let entries = self.read_range(start..end, READ_BATCH_BYTES).await;
-        let entries = entries.or_else(|error| self.0.record_failed_read(start, error).map(|()| Vec::new()))?;
-        // On a full disk, a deposed leader purges before its replication has stopped, which must not skip entries.
-        let has_gap = entries.first().is_some_and(|entry| entry.log_id.index() != start);
-        Ok(if has_gap { Vec::new() } else { entries })
+        match self.read_range(start..end, READ_BATCH_BYTES).await {
+            Ok(entries) if entries.first().map(|entry| entry.log_id.index()) == (start..end).next() => {
+                return Ok(entries);
+            }
+            // On a full disk, a deposed leader purges before its replication has stopped, which must not skip entries.
+            Ok(_) => {}
+            Err(error) => self.0.record_failed_read(start, error)?,
+        }
+        Err(io::Error::other(cancel_read().await))
     }
 
     /// `openraft` passes this stream only to the commit tracker, which ignores payloads. Leaving

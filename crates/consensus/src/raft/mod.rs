@@ -1,6 +1,7 @@
 //! The adapter to `openraft`: its type parameters and configuration, and conversions from and to
 //! this crate's types.
 
+mod cancelled_read;
 mod commit_merging;
 mod log_store;
 mod network;

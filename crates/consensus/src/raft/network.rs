@@ -12,11 +12,12 @@ use openraft::raft::{
     VoteResponse,
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
-use openraft::{EmptyNode, EntryPayload, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+use openraft::{EmptyNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2};
 use tidemark_repr::NodeId;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use super::cancelled_read::{ReadCancelled, catch_cancelled_read};
 use super::commit_merging::merge_empty_requests;
 use super::{SnapshotData, Types, to_term};
 use crate::GroupId;
@@ -74,19 +75,12 @@ impl Peer {
         // An entry above the limit is sent alone.
         let _permits = self.window.acquire_many(sizes.sum::<usize>().min(MAX_PIPELINED_BYTES) as u32).await;
         self.admit_append(&request)?;
-        let next_index = request.prev_log_id.next_index();
-        let is_unreadable = request.entries.is_empty()
-            && self.replica.get_failed_read().is_some_and(|read| next_index <= read.first_index);
         let request = if is_first { Request::Append(request) } else { Request::AppendNext(request) };
         match self.send_request(request).await? {
             Response::Append(result, advice) => {
                 self.replica.liveness.lock().record_answer(self.target);
                 if let Some(advice) = advice {
                     self.replica.advice.lock().insert(self.target, advice);
-                }
-                if is_unreadable {
-                    // Only an error ends the stream, and Raft purges no entry that a stream is about to send.
-                    return Err(Unreachable::from_string("the follower's next entries are unreadable").into());
                 }
                 Ok(result.map_err(Into::into))
             }
@@ -134,11 +128,15 @@ impl RaftNetworkV2<Types> for Peer {
         let peer = &*self;
         // A coordinator applies its entries when it learns of their commit.
         let is_log = matches!(peer.replica.id, GroupId::Log(_));
-        let is_mergeable = move |request: &AppendEntriesRequest<Types>| is_log && request.entries.is_empty();
+        let is_mergeable = move |request: &Result<AppendEntriesRequest<Types>, ReadCancelled>| {
+            is_log && request.as_ref().is_ok_and(|request| request.entries.is_empty())
+        };
         // With half the heartbeat interval, a delayed request still makes the next heartbeat unnecessary.
         let max_delay = peer.replica.options.election_timeout / 18;
-        let requests = merge_empty_requests(input, is_mergeable, max_delay);
-        let responses = requests.enumerate().map(move |(index, request)| peer.send_append(request, index == 0));
+        let requests = merge_empty_requests(catch_cancelled_read(input), is_mergeable, max_delay);
+        let responses = requests.enumerate().map(move |(index, request)| async move {
+            peer.send_append(request.map_err(|error| Unreachable::new(&error))?, index == 0).await
+        });
         Box::pin(std::future::ready(Ok(responses.buffered(MAX_PIPELINED_REQUESTS).boxed())))
     }
 

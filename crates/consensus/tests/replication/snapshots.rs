@@ -65,6 +65,10 @@ async fn lagging_and_corrupt_members_install_the_leaders_snapshot() {
 
 #[tokio::test]
 async fn leader_replaces_unreadable_entries_with_a_snapshot() {
+    let trace_file = tempfile::NamedTempFile::new().unwrap();
+    let subscriber = tracing_subscriber::fmt().with_max_level(tracing::Level::WARN);
+    // The nodes run on other threads, so the subscriber is global.
+    subscriber.with_writer(trace_file.reopen().unwrap()).init();
     let mut cluster = Cluster::start(3).await;
     cluster.assert_replicated(&cluster.commit_entries(5).await).await;
     cluster.stop_node(3).await;
@@ -83,6 +87,8 @@ async fn leader_replaces_unreadable_entries_with_a_snapshot() {
     cluster.assert_replicated(&cluster.commit_entries(1).await).await;
     assert_snapshot(lagging.open_snapshot().await.unwrap(), committed[99].0, b"state");
     wait_until("the recovery", || !groups.into_iter().any(has_error)).await;
+    let trace = fs::read_to_string(trace_file).unwrap();
+    assert!(trace.contains("cannot read the entries") && !trace.contains("violates the API contract"), "{trace}");
 }
 
 #[tokio::test]

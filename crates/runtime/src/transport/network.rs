@@ -241,12 +241,17 @@ impl NetworkState {
     }
 
     async fn accept_connection(&self, stream: TcpStream) -> anyhow::Result<()> {
-        let mut socket = match &self.config.credentials {
-            Some(credentials) => Socket::from_tls(credentials.acceptor.accept(stream).await?),
-            None => Socket::from_tcp(stream),
+        let (authentication, mut socket) = match &self.config.credentials {
+            Some(credentials) => (Ok(()), Socket::from_tls(credentials.acceptor.accept(stream).await?)),
+            None => (stream.check_peer_user(), Socket::from_tcp(stream)),
         };
         let (peer, service_index) = Endpoint::decode_hello(&socket.read_handshake().await?)?;
-        let admission = self.wait_and_admit_peer(&peer, service_index).await;
+        let admission = match authentication {
+            Ok(()) => self.wait_and_admit_peer(&peer, service_index).await,
+            Err(error) => {
+                Err(format!("without --certificates-dir, a node accepts only its own Unix user and root: {error:#}"))
+            }
+        };
         let listener = self.services.lock().get(&service_index).cloned();
         let permit = listener.and_then(|listener| listener.try_reserve_owned().ok());
         let (answer, permit): (Answer, _) = match admission {

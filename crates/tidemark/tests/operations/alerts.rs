@@ -32,8 +32,6 @@ async fn the_counter_of_revocations_starts_at_zero() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_removed_log_replica_reports_no_storage_error() {
-    // SAFETY: ignoring a signal has no preconditions. The nodes inherit it, so a file size limit gives them errors.
-    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
     let cluster = TestCluster::start(&[&SMALL_CLUSTER[..2], &SMALL_CLUSTER[3..], &["--ingest-workers=4"]].concat());
     let client = cluster.connect(0).await;
     query_rows(&client, "CREATE TABLE items (id int PRIMARY KEY)").await;

@@ -13,8 +13,6 @@ use crate::operations::{SMALL_CLUSTER, expect_success};
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_coordinator_that_cannot_write_is_not_ready() {
-    // SAFETY: ignoring a signal has no preconditions. The nodes inherit it, so a file size limit gives them errors.
-    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
     let cluster = TestCluster::start(&SMALL_CLUSTER[1..]);
     let node = cluster.get_node("coordinator-2");
     let http = HttpClient::new(&node.http_address);
