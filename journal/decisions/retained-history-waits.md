@@ -55,6 +55,21 @@ Neither refusal applies to a worker with at most 4 MiB of history. It is then no
 - The quota counts the load of a restore again ([D33](../bugs/D33-restore-exceeds-history-quota.md)). Above it, writes are refused and nothing is deleted.
 - A write looks up one hold per table, and an ingest worker measures its free space every 100 ms. I did not measure either.
 
+## Measurements
+
+A development build on a busy machine, one run each. Three ingest workers had default flags and a small disk each. A client alternated updates of 480 kB to a
+retained relation with updates of 32 kB to another table, until the former had been refused for 25 s.
+
+| Retained relation | Disk | Accepted updates | Archive | Free | Unreadable times | Failed writes to the other table | Writes resumed after |
+|---|--:|--:|--:|--:|--:|--:|---|
+| A table | 64 MiB | 35 | 25 to 30 MiB | 21 MiB | 0 | 0 of 280 | A shorter retention, in 2 s |
+| A table | 200 MiB | 126 | 114 to 123 MiB | 46 MiB | 0 | 0 of 458 | The same, in 1 s |
+| A view | 64 MiB | 35 | 31 to 33 MiB | 22 MiB | 0 | 0 of 366 | The same, in 1 s |
+| A view that is down | 64 MiB | 23 | None | 47 MiB | 0 | 0 of 191 | Its rebuild, in 4 s |
+
+A view with 4 MB of input exceeded its limit for 20 s and 392 commits. Its archive was current 37 s after the recovery, which is about 90 ms per commit. Exactly those
+392 times gave 53200, also after a restore.
+
 ## Tests
 
 The fault checker and the simulator have `DamagedSpills` and `FullHistoryDisks`. Each run ends with a subscription over all times of each retained relation, because

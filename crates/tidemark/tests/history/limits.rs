@@ -83,16 +83,16 @@ async fn a_full_archive_refuses_the_writes_to_its_inputs_until_its_retention_is_
 
 #[tokio::test]
 async fn an_outage_that_exceeds_the_quota_loses_no_time() {
-    check_outage_above_quota("--set=ingest.history-quota-bytes=4000000").await;
+    check_outage_above_quota("--set=ingest.history-quota-bytes=10000000", 50).await;
 }
 
 #[tokio::test]
 async fn an_outage_whose_changes_fit_the_memory_but_no_file_loses_no_time() {
-    check_outage_above_quota("--set=ingest.history-quota-bytes=100000").await;
+    check_outage_above_quota("--set=ingest.history-quota-bytes=100000", 20).await;
 }
 
-/// Writes 8 MB of changes while a retained view is down.
-async fn check_outage_above_quota(quota_flag: &str) {
+/// Writes `version_count` versions while a retained view is down.
+async fn check_outage_above_quota(quota_flag: &str, version_count: usize) {
     let flags = [quota_flag, "--set=coordinator.resume-history=2s"];
     let (mut cluster, client) = start_cluster(1, &[BUDGET_FLAGS, flags].concat()).await;
     let schema = "CREATE TABLE notes (id int PRIMARY KEY, body text); CREATE TABLE drafts (id int);
@@ -104,12 +104,12 @@ async fn check_outage_above_quota(quota_flag: &str) {
 
     let worker = cluster.get_node("compute-0");
     worker.send_signal(libc::SIGSTOP);
-    write_versions(&client, 1..20, &mut reads).await;
+    write_versions(&client, 1..version_count, &mut reads).await;
     wait_for_metric(&cluster, "ingest-0", "tidemark_history_write_failures_total", |count| count > 0.0).await;
-    wait_until_compacted(&client, "drafts", reads.results[19].0).await;
+    wait_until_compacted(&client, "drafts", reads.results[version_count - 1].0).await;
     worker.send_signal(libc::SIGKILL);
-    write_versions(&client, 20..21, &mut reads).await;
-    wait_until_archived(&client, "summary", reads.results[20].0, 1).await;
+    write_versions(&client, version_count..version_count + 1, &mut reads).await;
+    wait_until_archived(&client, "summary", reads.results[version_count].0, 1).await;
 
     assert_eq!(query_rows(&client, "SELECT gap_count FROM tidemark.archives").await, ["0"]);
     cluster.crash_and_restart();
