@@ -154,11 +154,7 @@ def measure_probes(cluster: LocalCluster, url: str, directory: str, scenario: Sc
 
 
 def read_cpu_ms(cluster: LocalCluster) -> float:
-    tick_count = 0
-    for node in cluster.list_nodes("frontend") + cluster.list_nodes("ingest"):
-        with open(f"/proc/{node['pid']}/stat") as status:
-            tick_count += sum(map(int, status.read().split()[13:15]))
-    return 1000 * tick_count / os.sysconf("SC_CLK_TCK")
+    return 1000 * cluster.read_cpu_seconds("frontend", "ingest")
 
 
 def measure_cancellation(cluster: LocalCluster, url: str) -> str:

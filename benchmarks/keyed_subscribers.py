@@ -8,7 +8,6 @@ The subscribers connect first, start at a constant rate, and stay open. Each sna
 
 import argparse
 import asyncio
-import os
 import statistics
 import struct
 import tempfile
@@ -70,15 +69,6 @@ async def run_subscribers(address: str, subscriber_count: int, start_seconds: fl
     return [latency_ms for latency_ms, _ in results]
 
 
-def measure_cpu_seconds(cluster: LocalCluster) -> float:
-    """Returns the CPU time of the compute workers and the frontends."""
-    tick_count = 0
-    for node in cluster.list_nodes("compute") + cluster.list_nodes("frontend"):
-        with open(f"/proc/{node['pid']}/stat") as file:
-            tick_count += sum(map(int, file.read().rsplit(")", 1)[1].split()[11:13]))
-    return tick_count / os.sysconf("SC_CLK_TCK")
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary")
@@ -96,13 +86,13 @@ def main() -> None:
         # The index is built in the background.
         time.sleep(3)
         for start_seconds in options.start_seconds:
-            earlier_cpu_seconds = measure_cpu_seconds(cluster)
+            earlier_cpu_seconds = cluster.read_cpu_seconds("compute", "frontend")
             address = cluster.list_sql_addresses()[0]
             latencies_ms = asyncio.run(run_subscribers(address, options.subscribers, start_seconds))
             print(
                 f"{options.subscribers} subscribers within {start_seconds:g} s: first row after "
                 f"{statistics.median(latencies_ms):.1f} ms (median), {max(latencies_ms):.1f} ms (maximum), "
-                f"{measure_cpu_seconds(cluster) - earlier_cpu_seconds:.2f} s of CPU time",
+                f"{cluster.read_cpu_seconds('compute', 'frontend') - earlier_cpu_seconds:.2f} s of CPU time",
                 flush=True,
             )
 

@@ -33,7 +33,7 @@ POLL_SECONDS = 1
 SPLIT_PARTITION_COUNT = 4
 # The partitions of each collection, each with one of its nodes.
 Placements = dict[str, set[tuple[str, str]]]
-# The number of splits or of moves, by the index of the window.
+# The number of splits, of moves or of the CPU milliseconds of the ingest workers, by the index of the window.
 EventCounts = collections.Counter[tuple[int, str]]
 
 
@@ -57,24 +57,30 @@ def fetch_placements(address: str) -> Placements:
     return placements
 
 
-def run_phase(command: list[str], address: str, sql: str) -> EventCounts:
+def run_phase(command: list[str], cluster: LocalCluster, sql: str) -> EventCounts:
     """Runs the driver `command` and after the first window `sql`, and counts the changes of the placement meanwhile."""
     counts: EventCounts = collections.Counter()
+    address = cluster.list_sql_addresses()[0]
     placements, start_time = fetch_placements(address), time.monotonic()
+    cpu_seconds = cluster.read_cpu_seconds("ingest")
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as driver:
         while driver.returncode is None:
             if sql and time.monotonic() > start_time + WINDOW_SECONDS:
                 run_sql(address, sql)
                 sql = ""
+            # Each sample covers the time since the previous one.
+            window = int(max(0, time.monotonic() - start_time - POLL_SECONDS / 2)) // WINDOW_SECONDS
+            previous_cpu_seconds, cpu_seconds = cpu_seconds, cluster.read_cpu_seconds("ingest")
+            counts[window, "cpu_ms"] += round(1000 * (cpu_seconds - previous_cpu_seconds))
             for name, replicas in fetch_placements(address).items():
-                window, previous = int(time.monotonic() - start_time) // WINDOW_SECONDS, placements.get(name, replicas)
+                previous = placements.get(name, replicas)
                 if dict(previous).keys() == dict(replicas).keys():
                     counts[window, "moves"] += len(replicas - previous)
                 else:
                     counts[window, "splits"] += 1
                 placements[name] = replicas
             with contextlib.suppress(subprocess.TimeoutExpired):
-                driver.wait(POLL_SECONDS)
+                driver.wait(POLL_SECONDS - (time.monotonic() - start_time) % POLL_SECONDS)
     return counts
 
 
@@ -84,7 +90,7 @@ def format_worst(seconds: list[dict[str, Any]], quantile: str) -> str:
 
 
 def print_phase(report: dict[str, Any], counts: EventCounts) -> None:
-    print(f"{'second':>6} {'dashboard p50':>14} {'p99':>7} {'failed':>7} {'write p99':>10} {'splits':>7} {'moves':>6}")
+    print("second  dashboard p50     p99  failed  write p99  splits  moves  ingest cores")
     for window in range(math.ceil(report["profile"]["seconds"] / WINDOW_SECONDS)):
         dashboards, writes = (
             [value for second, value in report["timeline"][measure].items() if int(second) // WINDOW_SECONDS == window]
@@ -93,7 +99,8 @@ def print_phase(report: dict[str, Any], counts: EventCounts) -> None:
         print(
             f"{window * WINDOW_SECONDS:6} {format_worst(dashboards, 'p50_ms'):>14} "
             f"{format_worst(dashboards, 'p99_ms'):>7} {sum(second['failed_count'] for second in dashboards):7} "
-            f"{format_worst(writes, 'p99_ms'):>10} {counts[window, 'splits']:7} {counts[window, 'moves']:6}"
+            f"{format_worst(writes, 'p99_ms'):>10} {counts[window, 'splits']:7} {counts[window, 'moves']:6} "
+            f"{counts[window, 'cpu_ms'] / 1000 / WINDOW_SECONDS:13.2f}"
         )
     dashboard = report["latencies"]["Dashboard"]
     split_count, move_count = (sum(counts[key] for key in counts if key[1] == name) for name in ("splits", "moves"))
@@ -102,7 +109,10 @@ def print_phase(report: dict[str, Any], counts: EventCounts) -> None:
         f"dashboard={format_latency(dashboard['p50_ms'])}/{format_latency(dashboard['p99_ms'])} "
         f"failed={dashboard['failed_count']}/{dashboard['count']} splits={split_count} moves={move_count} "
         f"wrong={sum(report['verification']['violations'].values())}",
-        *(f"{role}={usage['cpu_seconds'] / report['profile']['seconds']:.1f}" for role, usage in report["usage"].items()),
+        *(
+            f"{role}={usage['cpu_seconds'] / report['profile']['seconds']:.1f}"
+            for role, usage in report["usage"].items()
+        ),
         end="\n\n",
         flush=True,
     )
@@ -138,7 +148,7 @@ def main() -> None:
             pin_process(node["pid"], cores[: options.ingest_cores])
         address = cluster.list_sql_addresses()[0]
         defaults = (
-            f"--mix=operations --addresses={address} --rows={300_000 * core_count} --writers={8 * core_count} "
+            f"--mix=operations --addresses={address} --rows={500_000 * core_count} --writers={8 * core_count} "
             f"--batch-changes=1000 --reads-per-second={50 * core_count} --analysts=0 --warmup-seconds=0 "
             "--check-interval-ms=10000"
         )
@@ -153,7 +163,7 @@ def main() -> None:
             record_path = f"{directory}/record-{len(phases)}"
             command = [options.binary, "bench", "run", *workload, f"--changes-per-second={rate}"]
             command += [f"--seconds={seconds}", f"--record={record_path}", f"--cluster-json={cluster.manifest_path}"]
-            phases.append((record_path, run_phase(command, address, split_sql if phases else "")))
+            phases.append((record_path, run_phase(command, cluster, split_sql if phases else "")))
         sql = "SELECT partitions, count(*) FROM tidemark.view_statistics GROUP BY 1 ORDER BY 1"
         print("views by their final number of partitions:", dict(run_sql(address, sql)))
         for record_path, counts in phases:

@@ -34,3 +34,11 @@ class LocalCluster:
 
     def list_sql_addresses(self) -> list[str]:
         return [node["sql_address"] for node in self.list_nodes("frontend")]
+
+    def read_cpu_seconds(self, *roles: str) -> float:
+        """Returns the CPU time that the nodes with `roles` have used. It needs Linux."""
+        tick_count = 0
+        for node in (node for role in roles for node in self.list_nodes(role)):
+            with open(f"/proc/{node['pid']}/stat") as file:
+                tick_count += sum(map(int, file.read().rsplit(")", 1)[1].split()[11:13]))
+        return tick_count / os.sysconf("SC_CLK_TCK")

@@ -13,6 +13,7 @@
 # HOST is the name under which the other machines reach this one, and COORDINATOR_HOSTS those of the coordinators,
 # separated by commas. Node ports start at 7001 and HTTP ports at 8001. Each FLAG goes to every node of the machine.
 # The logs and the files with the process identifiers go to $LOG_DIRECTORY, by default DATA_DIRECTORY.
+# The nodes listen on $LISTEN_IP, by default on all addresses.
 # Create CREDENTIALS once, and copy that directory to every machine:
 #
 #     tidemark certificates CREDENTIALS --hosts FRONTEND_HOSTS
@@ -24,7 +25,7 @@ if (($# < 7)); then
 fi
 binary=$1 role=$2 index=$3 host=$4 coordinators="${5//,/:7001,}:7001" credentials=$6 data_directory=$7
 shift 7
-log_directory=${LOG_DIRECTORY:-$data_directory}
+log_directory=${LOG_DIRECTORY:-$data_directory} listen_ip=${LISTEN_IP:-0.0.0.0}
 case $role in
   ingest | compute) node_count=5 ;;
   coordinator | serving | frontend) node_count=1 ;;
@@ -35,12 +36,12 @@ for ((offset = 0; offset < node_count; offset++)); do
   number=$((index * node_count + offset)) port=$((7001 + offset))
   name=$role-$number
   flags=(--role="$role" --name="$name" --data-dir="$data_directory/$name" --coordinators="$coordinators"
-    --listen="0.0.0.0:$port" --advertise="$host:$port" --http-listen="0.0.0.0:$((port + 1000))"
+    --listen="$listen_ip:$port" --advertise="$host:$port" --http-listen="$listen_ip:$((port + 1000))"
     --certificates-dir="$credentials")
   case $role in
     ingest) flags+=(--threads=2) ;;
     compute) flags+=(--threads=2 --cluster="cluster_$((number % 6))") ;;
-    frontend) flags+=(--sql-listen=0.0.0.0:6875 --superuser-password-file="$credentials/password") ;;
+    frontend) flags+=(--sql-listen="$listen_ip:6875" --superuser-password-file="$credentials/password") ;;
   esac
   nohup "$binary" node "${flags[@]}" "$@" >>"$log_directory/$name.log" 2>&1 </dev/null &
   echo $! >"$log_directory/$name.pid"

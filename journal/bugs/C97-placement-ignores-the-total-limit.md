@@ -12,7 +12,7 @@ free memory. Rebalancing needs twice a range's size free at the target, and a re
 The size of a view whose build failed is unknown, so the leader remembers for 5 minutes the most memory that was too little. The next worker must have more.
 Comparing only the present free bytes was rejected: they change whenever a stage of another stopped view retries, and each move resets the rebuild's backoff.
 
-**Not done.** No running view moves to make room, so a view stays stopped if the free memory is spread over several workers. With only a lower bound of its
+**Not done at first.** No running view moved to make room, so a view stayed stopped if the free memory was spread over several workers. With only a lower bound of its
 size, a view that fits nowhere would empty its worker.
 
 **Cost.** `Report::Loads` has two new fields. A view that fits nowhere is built once more on each worker with more free memory.
@@ -21,3 +21,9 @@ size, a view that fits nowhere would empty its worker.
 
 **A tester of the fix** found that a worker without memory stayed the least loaded, and so was the only target of rebalancing. The worker with the most free memory is
 now tried next. Trying all would cost the square of the worker count in every round.
+
+**Making room** came with the [reconciler](../decisions/reconciler.md), which remembers the source of a move. Before, the busiest replica left, which
+could be the new one. A stopped range has already reached the worker with the most free memory. The running ranges of that worker now leave one at a time,
+largest first, if those that fit elsewhere would cover the known lower bound. A view that fits nowhere can still empty its worker that way. That is accepted: each
+range moves once, nothing moves back while the view is stopped, and `ReplicaUnplaceable` fires. Two views are never exchanged, so this is no exact bin packing.
+The test is `a_running_view_moves_to_make_room_for_a_stopped_one`.

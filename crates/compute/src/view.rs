@@ -128,6 +128,12 @@ impl View {
         if is_new && self.worker.control.get_published().timestamp < created_at + NEW_VIEW_WINDOW_MS {
             return if earliest == created_at { created_at } else { usual };
         }
+        // The other lane of a pending generation has the earlier times. A source would have to undo all changes since.
+        if self.generation.as_ref().is_some_and(|generation| generation.valid_from.is_none())
+            && self.has_other_replica()
+        {
+            return self.worker.control.get_published().timestamp.max(earliest);
+        }
         // Current reads wait for the longer catch-up, so it is bounded as the wait for a transaction is.
         let max_distance_ms = self.worker.config.hold_wait_timeout.as_millis() as u64;
         let start = self.find_default_start().unwrap_or(usual).max(earliest).max(usual.saturating_sub(max_distance_ms));

@@ -240,8 +240,10 @@ impl<Health: WorkerHealth> Review<'_, Health> {
         let is_fixed = item.as_materialized_view().is_some_and(|view| view.partition_count.is_some());
         let range_count = Shape::from_generation(newest).range_count;
         let costs = self.loads.find_range_costs(item.id, newest, Period::Recent, |_| true).unwrap_or_default();
-        let is_overloaded = costs.iter().any(|cost| cost.millicores >= OVERLOAD_MILLICORES)
-            || !costs.is_empty() && self.is_behind(item.id, newest);
+        // A cheaper view is behind because its inputs or its worker are, and snapshots would add to their load.
+        let min_millicores =
+            if self.is_behind(item.id, newest) { OVERLOAD_MILLICORES / 2 } else { OVERLOAD_MILLICORES };
+        let is_overloaded = costs.iter().any(|cost| cost.millicores >= min_millicores);
         if is_overloaded && shape.range_count >= range_count {
             Cause::Overload
         } else if is_fixed && shape.range_count != range_count {

@@ -156,7 +156,7 @@ pub(crate) fn place_logs(
                 |node| review.loads.nodes.has_sizes(node) && !building.contains(&(Subject::Log(id), (0, node)));
             let change = MetadataChange::SetLog(id, replace_member(log, is_committed, leaving, joining));
             let action = match log.list_members().any(has_size) {
-                true => Action::Change(change.into()),
+                true => Action::Change(vec![change]),
                 false => Action::Wait((WaitReason::Measurement, None)),
             };
             proposals.operations.push((build_log_operation(review, id, cause, &log.replicas, joining), action));

@@ -70,7 +70,7 @@ pub enum WaitReason {
     Cpu,
     /// Running operations transfer too many bytes to or from a host.
     Network,
-    /// More replicas are late than a moment ago.
+    /// More replicas are late than usual.
     Lag,
     /// Operations run in the other lane.
     Lane,

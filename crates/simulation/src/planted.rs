@@ -15,7 +15,7 @@ const OUTAGE_BUGS: &[&str] = &["token-of-start-epoch", "unreachable-leader-stays
 
 /// Each of these disables or weakens the fix of a fault that a release had.
 const DISABLED_FIXES: &[PlantedBug] = &[
-    PlantedBug { name: "both-lanes-disturbed", faults: &[(Repartition, Frontend); 2] },
+    PlantedBug { name: "both-lanes-disturbed", faults: &[(Repartition, Frontend); 3] },
     PlantedBug { name: "unchecked-incarnation", faults: &[(DuplicateOfPausedProcess, Ingest)] },
     PlantedBug { name: "token-without-epoch", faults: &[(Fork, CoordinatorLeader)] },
     PlantedBug { name: "token-past-end-of-epoch", faults: &[(Fork, CoordinatorLeader)] },

@@ -16,6 +16,8 @@ use crate::node_loads::CoreUsage;
 
 /// Cores are spare up to this utilization. The rest is for bursts, the kernel and other processes.
 const MAX_UTILIZATION_PERCENT: u64 = 70;
+/// The ranges of an overloaded view may raise the utilization to this, because its readers fail meanwhile.
+const MAX_OVERLOAD_PERCENT: u64 = 85;
 /// The share of the cores that snapshots get, unless they are optional, if less is spare.
 const RESERVED_PERCENT: u64 = 25;
 /// The running snapshots may need what their share of the cores does in this time, which is two reviews.
@@ -123,7 +125,8 @@ impl<'a> Budget<'a> {
         let added_millicores = needed.steady_millicores.min(usage.max_millicores / 2);
         if operation.cause == Cause::Overload
             && added_millicores > needed.replaced_millicores
-            && used_millicores + added_millicores > usable_millicores + needed.replaced_millicores
+            && used_millicores + added_millicores
+                > usage.max_millicores * MAX_OVERLOAD_PERCENT / 100 + needed.replaced_millicores
         {
             return false;
         }

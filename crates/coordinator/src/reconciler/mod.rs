@@ -224,9 +224,9 @@ impl Reconciler {
             Action::Change(_) if is_superseded(&running.operation, draft.get_metadata()) => {
                 return Err((WaitReason::OtherOperation, None));
             }
-            Action::Change(change) => {
+            Action::Change(changes) => {
                 admit_operation()?;
-                draft.push_changes([*change]);
+                draft.push_changes(changes);
             }
             Action::AddGeneration(repartition) => {
                 // It stays charged while it is planned, so that only the stages of views that can start are requested.

@@ -95,7 +95,7 @@ impl Operation {
 
 /// How an operation starts.
 pub(crate) enum Action {
-    Change(Box<MetadataChange>),
+    Change(Vec<MetadataChange>),
     /// Adds a generation whose replicas are the operation's targets, once its stages are planned.
     AddGeneration(Repartition),
     /// The policy knows that it cannot start.
@@ -109,4 +109,25 @@ pub(crate) struct Proposals {
     pub changes: Vec<MetadataChange>,
     /// Each one is valid whichever of the others start, because no two change the same replicas.
     pub operations: Vec<(Operation, Action)>,
+}
+
+impl Proposals {
+    /// Proposes `operation`, as a part of the previous one if that has the same subject, cause and lanes. Their replicas
+    /// then start together, and share the scans of their sources.
+    pub(crate) fn merge_operation(&mut self, operation: Operation, change: MetadataChange) {
+        match self.operations.last_mut() {
+            Some((last, Action::Change(changes)))
+                if (last.subject, last.cause, &last.lanes)
+                    == (operation.subject, operation.cause, &operation.lanes) =>
+            {
+                last.targets.extend(operation.targets);
+                operation
+                    .demands
+                    .into_iter()
+                    .for_each(|(node, demand)| *last.demands.entry(node).or_default() += demand);
+                changes.push(change);
+            }
+            _ => self.operations.push((operation, Action::Change(vec![change]))),
+        }
+    }
 }

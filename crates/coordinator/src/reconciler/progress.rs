@@ -12,8 +12,10 @@ use super::operation::Replica;
 /// A replica is late if it is this far behind the last cut. That is several times the usual delay of a write on
 /// separate machines, so scheduling noise pauses nothing. It includes the time for which pacing delays writers.
 const MIN_LATE_MS: u64 = 500;
-/// Lag counts as rising for this long after the number of late replicas has grown. By then the reports show the load.
-const LAG_PAUSE_MS: u64 = 3_000;
+/// Lag counts as rising until the late replicas have been current for this long.
+const RECOVERY_MS: u64 = 3_000;
+/// After this time the late replicas count as the normal state, so that no overloaded view stops drains for good.
+const MAX_RISE_MS: u64 = 20_000;
 
 fn list_reports<'a>(
     metadata: &'a Metadata,
@@ -55,11 +57,12 @@ pub(super) fn list_building_replicas(metadata: &Metadata, frontiers: &FrontierMe
     replicas
 }
 
-/// Notices that lag spreads. It counts replicas, so that one view which falls behind for good pauses nothing for good.
+/// Notices that more replicas are late than usual.
 #[derive(Default)]
 pub(super) struct LagTrend {
-    late_count: usize,
-    rising_until_ms: u64,
+    usual_late_count: usize,
+    /// The times of the first and the last sample of the present rise with more late replicas.
+    rise_ms: Option<(u64, u64)>,
 }
 
 impl LagTrend {
@@ -77,9 +80,13 @@ impl LagTrend {
             uppers.filter(|upper| upper.saturating_add(MIN_LATE_MS) < last_cut).count()
         };
         let late_count = list_reports(metadata, frontiers).map(count_late).sum();
-        if late_count > std::mem::replace(&mut self.late_count, late_count) {
-            self.rising_until_ms = now_ms + LAG_PAUSE_MS;
+        if late_count > self.usual_late_count {
+            self.rise_ms.get_or_insert((now_ms, now_ms)).1 = now_ms;
         }
-        now_ms < self.rising_until_ms
+        self.rise_ms.take_if(|(first_ms, last_ms)| now_ms >= u64::min(*first_ms + MAX_RISE_MS, *last_ms + RECOVERY_MS));
+        if self.rise_ms.is_none() {
+            self.usual_late_count = late_count;
+        }
+        self.rise_ms.is_some()
     }
 }

@@ -164,18 +164,11 @@ fn a_generation_is_built_in_one_lane_after_the_other() {
     harness.report_scans(1 << 20, 0);
     harness.execute_ddl("ALTER MATERIALIZED VIEW docks SET (PARTITIONS = 2)");
     harness.run_without_hydration(3_000);
-    assert_eq!(
-        harness.list_states(),
-        [
-            (Cause::PartitionsOption, None),
-            (Cause::MissingLane, Some(WaitReason::Lane)),
-            (Cause::MissingLane, Some(WaitReason::Lane))
-        ]
-    );
+    assert_eq!(harness.list_states(), [(Cause::PartitionsOption, None), (Cause::MissingLane, Some(WaitReason::Lane))]);
     assert_eq!(harness.list_operations()[0].lane, Some(Lane::First));
     harness.run_without_hydration(3_000);
     let lanes = Vec::from_iter(harness.list_operations().iter().map(|operation| (operation.lane, operation.wait)));
-    assert_eq!((lanes, harness.get_layout("docks").get_current().id), (vec![(Some(Lane::Second), None); 2], 0));
+    assert_eq!((lanes, harness.get_layout("docks").get_current().id), (vec![(Some(Lane::Second), None)], 0));
     harness.run_without_hydration(1_000);
     assert_eq!((harness.get_layout("docks").get_current().replicas.concat().len(), harness.list_states()), (4, vec![]));
 }
@@ -187,7 +180,7 @@ fn a_drain_pauses_when_lag_rises_and_continues_beside_a_view_that_stays_behind()
     let (partition, _) = harness.list_replicas().into_iter().find(|(_, node)| *node == workers[0]).unwrap();
     harness.exceptions.insert(workers[0], vec![build_exception(partition, true)]);
     harness.submit_request(ChangeRequest::Drain("w1".into()));
-    harness.run_for(2_000);
+    harness.run_for(19_000);
     assert_eq!(harness.list_states(), [(Cause::Drain, Some(WaitReason::Lag))]);
     harness.run_for(3_000);
     assert_eq!(harness.count_replicas([workers[1]]), [0]);
@@ -274,4 +267,15 @@ fn a_new_view_gets_its_partitions_from_the_size_and_the_sustained_rate_of_its_in
     assert_eq!(list_counts(2 << 30, 0, 1), [4, 1, 1]);
     assert_eq!(list_counts(1 << 20, 60 << 20, 2), [1, 1, 1]);
     assert_eq!(list_counts(1 << 20, 60 << 20, 60), [4, 4, 1]);
+}
+
+#[test]
+fn a_cheap_view_that_is_behind_is_not_split_while_lag_rises() {
+    let (mut harness, workers) = start_with_views(2, &["docks"]);
+    let (partition, _) = harness.list_replicas().pop_first().unwrap();
+    harness.exceptions.insert(workers[0], vec![build_exception(partition, true)]);
+    harness.run_with_loads(5_000, |_, id, count| build_load(id, 300 / count));
+    assert_eq!(harness.list_states(), [(Cause::HighCost, Some(WaitReason::Lag))]);
+    harness.run_with_loads(2_000, |_, id, count| build_load(id, 600 / count));
+    assert_eq!(harness.get_layout("docks").get_current().get_range_count(), 2);
 }

@@ -229,7 +229,12 @@ impl Placer<'_> {
         proposals.changes.extend(removes_replicas.then(|| range.build_change(staying)));
         if !added.is_empty() {
             let operation = range.build_operation(self.get_costs(), workers, cause, &added);
-            proposals.operations.push((operation, Action::Change(range.build_change(replicas.clone()).into())));
+            let change = range.build_change(replicas.clone());
+            // A pending generation needs all its ranges, whereas one that serves gains from each.
+            match range.generation.valid_from {
+                None => proposals.merge_operation(operation, change),
+                Some(_) => proposals.operations.push((operation, Action::Change(vec![change]))),
+            }
         }
         if full_worker.is_none() {
             added.iter().for_each(|node| self.count_new_replica(range, *node));

@@ -144,10 +144,9 @@ pub(super) fn list_ranges<'a>(
         let weight =
             BASE_WEIGHT + sustained_costs.as_ref().map_or(*cost, |costs| costs[index]).divide_by(UNIT_COST) as usize;
         let replicas = &generation.replicas[index];
-        let state_bytes = match replicas.is_empty() {
-            true => cost.state_bytes,
-            false => loads.memory.get_required_bytes((item.id, generation.id, index), replicas),
-        };
+        let state_bytes = loads.memory.get_required_bytes((item.id, generation.id, index), replicas);
+        // A replica that has just hydrated has not reported its size.
+        let state_bytes = if state_bytes == 0 { cost.state_bytes } else { state_bytes };
         Range { item, view, generation, index, weight, required: Cost { state_bytes, ..*cost } }
     };
     recent_costs.iter().enumerate().map(build_range).collect()

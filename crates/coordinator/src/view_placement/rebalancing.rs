@@ -75,7 +75,7 @@ impl Placer<'_> {
         self.count_new_replica(range, target);
         let operation = range.build_operation(self.get_costs(), workers, cause, &[target]);
         let change = range.build_change([range.get_replicas(), &[target]].concat());
-        (Operation { replaced: Some((range.index, source)), ..operation }, Action::Change(change.into()))
+        (Operation { replaced: Some((range.index, source)), ..operation }, Action::Change(vec![change]))
     }
 
     /// Finds the largest of the `ranges` on `source` that fits on the one of `workers` with the most free memory, if all
