@@ -33,3 +33,5 @@ The alternatives were rejected by argument, apart from those under "Wrong guesse
 
 Only the CPU time of views counts. In the same run, 13 of the 16 compute machines had one worker above 0.8 cores, while the median
 worker used 0.5. Placement does not favour one worker per machine, so the cause is probably other work, such as being the machine's gateway for peeks.
+
+The [reconciler](reconciler.md) later replaced the limits on concurrent moves, and made a shortage the reason for a move.
