@@ -28,7 +28,9 @@ pub use lookups::LookupMonitor;
 pub use peek::{
     MAX_PREFETCH_PEEK_COUNT, PeekCall, PeekClient, PeekGateway, Prefetch, ResponseBatch, concatenate_batches,
 };
-pub use stream::{SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, UpdateStream};
+pub use stream::{
+    SnapshotAdmission, SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, UpdateStream,
+};
 pub use write::{ReadReservation, WriteClient};
 
 /// What a role needs from its process.

@@ -1,6 +1,7 @@
 //! The computation of snapshots on the pool: how many run at a time, and how one uses several cores.
 
 pub(crate) mod snapshot_budget;
+pub(crate) mod snapshot_start;
 
 use std::sync::Arc;
 

@@ -13,6 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::error_set::ErrorSet;
 use crate::hydration::snapshot_budget::{ReceivedSnapshot, SnapshotBudget};
+use crate::hydration::snapshot_start::SnapshotStart;
 use crate::hydration::{PoolExecutor, SnapshotWriter, append_batch};
 use crate::load::{LoadMeter, RoutedKey, find_routed_key};
 use crate::view::View;
@@ -65,8 +66,8 @@ pub(crate) struct Pipeline {
     routed_keys: Vec<Option<RoutedKey>>,
     /// For each source of the stream, which is one partition, the source of the dataflow.
     source_indexes: Vec<usize>,
-    /// The time of the snapshot.
-    as_of: Timestamp,
+    /// The time of the snapshot. It is final once that has arrived.
+    pub as_of: Timestamp,
     /// The later part of an advance that was split.
     remainder: Option<StreamAdvance>,
     is_copy: bool,
@@ -79,14 +80,14 @@ pub(crate) struct Pipeline {
 
 impl Pipeline {
     /// Plans `view`. The first receive opens its inputs. An error depends only on the view's definition.
-    pub fn open(view: &View, as_of: Timestamp) -> SqlResult<Self> {
-        let pipeline = Self::open_with_budget(view, as_of, &view.worker.view_snapshots)?;
+    pub fn open(view: &View, start: SnapshotStart) -> SqlResult<Self> {
+        let pipeline = Self::open_with_budget(view, start, &view.worker.view_snapshots)?;
         Ok(Self { has_total_limit: !pipeline.is_copy, ..pipeline })
     }
 
     /// Like [`Pipeline::open`] for a replay of history.
     pub fn open_replay(view: &View, as_of: Timestamp) -> SqlResult<Self> {
-        Self::open_with_budget(view, as_of, &view.worker.replay_snapshots)
+        Self::open_with_budget(view, SnapshotStart::new_fixed(as_of), &view.worker.replay_snapshots)
     }
 
     /// Like [`Pipeline::open_replay`] for the snapshot of a transaction. Unlike history, that can fail without a loss.
@@ -95,7 +96,7 @@ impl Pipeline {
         Ok(Self { has_total_limit: !pipeline.is_copy, ..pipeline })
     }
 
-    fn open_with_budget(view: &View, as_of: Timestamp, budget: &SnapshotBudget) -> SqlResult<Self> {
+    fn open_with_budget(view: &View, start: SnapshotStart, budget: &SnapshotBudget) -> SqlResult<Self> {
         let plan = view.build_plan()?;
         let limits = Limits { memory_limit_bytes: view.worker.config.view_memory_limit_bytes };
         let dataflow = Dataflow::new(&plan)?.with_limits(limits.clone());
@@ -110,12 +111,12 @@ impl Pipeline {
             collection: view.item.id,
             routed_keys: dataflow.get_sources().iter().map(|source| find_routed_key(&source.mfp)).collect(),
             dataflow,
-            input: Input::Opening(Box::pin(budget.clone().receive_snapshot(sources, as_of))),
+            as_of: start.as_of,
+            input: Input::Opening(Box::pin(budget.clone().receive_snapshot(sources, start))),
             snapshot_slot: None,
             inputs,
             errors: ErrorSet::new(view.get_range()),
             source_indexes,
-            as_of,
             remainder: None,
             is_copy: view.get_partition_id().is_copy(),
             has_total_limit: false,
@@ -149,8 +150,8 @@ impl Pipeline {
             (Some(advance), _) => advance,
             (None, Input::Open(stream)) => stream.recv_unhandled(wakeup).await?,
             (None, Input::Opening(snapshot)) => {
-                let ReceivedSnapshot { stream, advance, slot } = snapshot.await?;
-                (self.input, self.snapshot_slot) = (Input::Open(stream), slot);
+                let ReceivedSnapshot { stream, advance, slot, as_of } = snapshot.await?;
+                (self.input, self.snapshot_slot, self.as_of) = (Input::Open(stream), slot, as_of);
                 advance
             }
         };

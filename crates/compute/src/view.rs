@@ -2,7 +2,8 @@
 //!
 //! A view starts from a snapshot of its inputs shortly before the present, so that current reads
 //! come back first. The lookback covers the consumers that were live when an earlier replica
-//! failed. Older history is restored separately (see [`crate::history`]).
+//! failed. Older history is restored separately (see [`crate::history`]). A view that is served elsewhere needs no
+//! lookback, and [starts at the present](crate::hydration::snapshot_start).
 //!
 //! A view's task runs only when it has a step to do. While it waits, the network thread advances its upper.
 //! The task runs in the background of the pool until the view has caught up, so hydration delays no current view.
@@ -13,14 +14,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_catalog::metadata::{Generation, Metadata};
+use tidemark_catalog::metadata::{Generation, Metadata, NodeStatus};
 use tidemark_catalog::{Catalog, Item};
 use tidemark_client::{StreamAdvance, StreamError};
 use tidemark_dataplane::HostedPartition;
 use tidemark_protocol::load::PartitionLoad;
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_repr::work::{QUOTA, Work};
-use tidemark_repr::{PartitionId, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, WorkingSet};
+use tidemark_repr::{NodeId, PartitionId, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, WorkingSet, planted};
 use tidemark_runtime::pool::{self, Priority, TaskControl};
 use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tidemark_timeline::{Backoff, HoldKind, WorkerFrontiers, get_cut_upper};
@@ -29,6 +30,7 @@ use tokio::time::Instant;
 use crate::backlog::BacklogTimer;
 use crate::history::{repair_damaged_files, restore_history};
 use crate::hydration::append_batch;
+use crate::hydration::snapshot_start::SnapshotStart;
 use crate::load::LoadMeter;
 use crate::pipeline::{Pipeline, PipelineError};
 use crate::transaction_snapshots::serve_snapshot_requests;
@@ -65,6 +67,8 @@ pub(crate) struct View {
     /// Set, under the lock of the frontiers, when the placement is removed.
     pub is_cancelled: Arc<AtomicBool>,
     pub task_control: TaskControl,
+    /// Whether the latest build has yet to choose the time of its snapshot.
+    pub is_awaiting_admission: AtomicBool,
     /// The time of the snapshot of the latest build.
     as_of: AtomicU64,
     /// The since of that build at the last sample. It precedes `as_of` once history is restored.
@@ -89,6 +93,7 @@ impl View {
             catalog,
             generation,
             is_cancelled: Arc::default(),
+            is_awaiting_admission: AtomicBool::new(false),
             as_of: AtomicU64::new(0),
             sampled_since: AtomicU64::new(0),
             restored_as_of: AtomicU64::new(0),
@@ -128,12 +133,6 @@ impl View {
         if is_new && self.worker.control.get_published().timestamp < created_at + NEW_VIEW_WINDOW_MS {
             return if earliest == created_at { created_at } else { usual };
         }
-        // The other lane of a pending generation has the earlier times. A source would have to undo all changes since.
-        if self.generation.as_ref().is_some_and(|generation| generation.valid_from.is_none())
-            && self.has_other_replica()
-        {
-            return self.worker.control.get_published().timestamp.max(earliest);
-        }
         // Current reads wait for the longer catch-up, so it is bounded as the wait for a transaction is.
         let max_distance_ms = self.worker.config.hold_wait_timeout.as_millis() as u64;
         let start = self.find_default_start().unwrap_or(usual).max(earliest).max(usual.saturating_sub(max_distance_ms));
@@ -163,6 +162,22 @@ impl View {
         !self.partition.is_copy() && self.worker.control.get_metadata().get_replicas(self.partition).len() > 1
     }
 
+    /// Returns whether the previous generation or another replica is known to serve the present.
+    pub fn is_served_elsewhere(&self) -> bool {
+        let control = &self.worker.control;
+        let (metadata, summary) = (control.get_metadata(), control.get_summary());
+        let is_serving = |node: &NodeId| {
+            *node != control.get_node_id()
+                && metadata.get_node(*node).is_some_and(|node| node.status == NodeStatus::Up)
+                && !summary.lagging_nodes.contains_key(node)
+                && !summary.is_hydrating(self.partition, *node)
+        };
+        // The other replicas of a new view may not have reported their hydration yet.
+        let is_new = control.get_published().timestamp < self.get_created_at() + NEW_VIEW_WINDOW_MS;
+        !self.partition.is_copy()
+            && (self.is_pending() || !is_new && metadata.get_replicas(self.partition).iter().any(is_serving))
+    }
+
     fn update_frontiers(&self, update: impl FnOnce(&mut WorkerFrontiers, PartitionId)) {
         self.worker.reporter.update_frontiers(|frontiers| {
             if !self.is_cancelled.load(Ordering::Relaxed) {
@@ -171,7 +186,7 @@ impl View {
         });
     }
 
-    fn report_hydrating(&self, as_of: Timestamp) {
+    pub fn report_hydrating(&self, as_of: Timestamp) {
         self.update_frontiers(|frontiers, id| {
             self.as_of.store(as_of, Ordering::Relaxed);
             self.sampled_since.store(as_of, Ordering::Relaxed);
@@ -182,7 +197,8 @@ impl View {
     }
 
     /// Returns whether a held time precedes this replica, so that another one has to stay. An idle transaction must not
-    /// block moves and restarts for good, so that ends after `--hold-wait-timeout`.
+    /// block moves and restarts for good, so that ends after `--hold-wait-timeout`. The earlier times of a pending
+    /// generation belong to the previous one.
     fn is_incomplete(&self) -> bool {
         let (control, as_of) = (&self.worker.control, self.as_of.load(Ordering::Relaxed));
         let age = Duration::from_millis(control.get_published().timestamp.saturating_sub(as_of));
@@ -191,7 +207,7 @@ impl View {
             && self.get_required_since().max(created_at) < self.sampled_since.load(Ordering::Relaxed).min(as_of);
         // Restored changes expire with their own holds, so they keep no snapshot.
         let lacks_held_time = lacks_changes || control.get_compaction().has_snapshot_within(created_at..as_of);
-        lacks_held_time && age < self.worker.config.hold_wait_timeout && self.has_other_replica()
+        lacks_held_time && age < self.worker.config.hold_wait_timeout && self.has_other_replica() && !self.is_pending()
     }
 
     /// Tells the leader once the latest build is no longer incomplete.
@@ -300,30 +316,35 @@ impl View {
             .with_hint(cause.hint.as_deref().unwrap_or(default_hint))
     }
 
-    /// Loads the snapshot at `as_of` and follows the inputs until something fails.
+    /// Loads the snapshot at `as_of`, or later if the view is served elsewhere, and follows the inputs until something fails.
     async fn run_build(self: &Arc<Self>, as_of: Timestamp) -> Result<Infallible, PipelineError> {
         let started_at = Instant::now();
         self.report_hydrating(as_of);
-        let partition = Arc::new(self.register_partition(as_of));
-        let mut pipeline = match Pipeline::open(self, as_of) {
+        let movable_view = self.is_served_elsewhere().then(|| self.clone());
+        // Reads park at a partition that is registered, which needs its time.
+        let fixed_partition = movable_view.is_none().then(|| self.register_partition(as_of));
+        let get_partition = |as_of| Arc::new(fixed_partition.unwrap_or_else(|| self.register_partition(as_of)));
+        let mut pipeline = match Pipeline::open(self, SnapshotStart { as_of, movable_view }) {
             Ok(pipeline) => pipeline,
-            Err(error) => return Ok(self.serve_error(&partition, as_of, error).await),
+            Err(error) => return Ok(self.serve_error(&get_partition(as_of), as_of, error).await),
         };
         let hydration_guard = self.worker.hydrating_views.subscribe();
         let inputs = pipeline.inputs.clone();
         let mut advance = tokio::select! {
             advance = pipeline.receive_advance() => advance?,
-            error = self.wait_for_newer_input(inputs, as_of) => return Err(error.into()),
+            error = self.wait_for_newer_input(inputs) => return Err(error.into()),
         };
+        let as_of = if planted::is_active("start-before-snapshot") { as_of } else { pipeline.as_of };
+        let partition = get_partition(as_of);
         let transfer_ms = started_at.elapsed().as_millis();
         pipeline.load_snapshot(&mut advance, Some(partition.get_store())).await?;
         pipeline.record_state(&mut self.meter.lock());
         let mut memory = self.register_memory(&partition)?;
         let mut backlog_timer = BacklogTimer::new(started_at.elapsed());
-        self.apply_advance(&mut pipeline, advance, &partition, &mut backlog_timer)?;
-        drop(hydration_guard);
         let total_ms = started_at.elapsed().as_millis();
         tracing::info!(view = %self.item.name, partition = self.partition.index, as_of, transfer_ms, total_ms, "hydrated the view");
+        self.apply_advance(&mut pipeline, advance, &partition, &mut backlog_timer)?;
+        drop(hydration_guard);
 
         let _history_task = self.spawn_history_task(&partition, as_of);
         let requests = serve_snapshot_requests(self.clone(), partition.get_snapshot_requests());
@@ -502,9 +523,9 @@ impl View {
         serve_snapshot_requests(self.clone(), partition.get_snapshot_requests()).await
     }
 
-    /// Returns when all replicas of an input view start after `as_of`. Such a replica was rebuilt
-    /// at about the same time, and would serve `as_of` only after restoring its whole history.
-    async fn wait_for_newer_input(&self, inputs: Vec<PartitionId>, as_of: Timestamp) -> StreamError {
+    /// Returns when all replicas of an input view start after the snapshot. Such a replica was rebuilt
+    /// at about the same time, and would serve that time only after restoring its whole history.
+    async fn wait_for_newer_input(&self, inputs: Vec<PartitionId>) -> StreamError {
         let is_view =
             |id: &PartitionId| self.catalog.get_item(id.collection).is_some_and(|item| item.as_table().is_none());
         let input_views: Vec<_> = inputs.into_iter().filter(is_view).collect();
@@ -513,6 +534,10 @@ impl View {
         }
         loop {
             tokio::time::sleep(INPUT_CHECK_INTERVAL).await;
+            if self.is_awaiting_admission.load(Ordering::Relaxed) {
+                continue;
+            }
+            let as_of = self.as_of.load(Ordering::Relaxed);
             let metadata = self.worker.control.get_metadata();
             let partitions: Vec<_> = input_views.iter().flat_map(|id| metadata.resolve_partition(*id, as_of)).collect();
             let newer_input = self.worker.input_sinces.find_newer_input(&partitions, as_of, INPUT_CHECK_INTERVAL);

@@ -276,7 +276,8 @@ impl<Health: WorkerHealth> Review<'_, Health> {
             return Some(LayoutChange::Switch);
         }
         let [oldest, successor, ..] = layout.list_generations() else { return None };
-        let is_unread = self.oldest_read >= successor.created_at;
+        // The partitions of a generation start at any time up to the switch.
+        let is_unread = successor.valid_from.is_some_and(|switch_time| self.oldest_read >= switch_time);
         let is_overloaded = self.is_behind(view, oldest);
         let has_ended = successor
             .valid_from

@@ -141,6 +141,18 @@ pub enum StreamResponse {
     },
 }
 
+/// What a consumer sends on a connection of `Service::SnapshotAdmission`, in this order. Closing it ends the admission.
+#[derive(Serialize, Deserialize)]
+pub enum AdmissionRequest {
+    /// Answered once the worker has hydrated these partitions.
+    Prepare(Vec<PartitionId>),
+    /// Answered once it has admitted their snapshots.
+    Acquire,
+}
+
+/// The answer to each [`AdmissionRequest`]: the latest time at which one of the partitions starts on that worker.
+pub type AdmissionResponse = Result<Timestamp, Refusal>;
+
 /// Streams that receive the same batches.
 #[derive(Serialize, Deserialize)]
 pub struct StreamGroup {

@@ -25,16 +25,17 @@ const DISABLED_FIXES: &[PlantedBug] = &[
     PlantedBug { name: "unreachable-leader-stays", faults: &[(UnacceptedConnections, Ingest)] },
 ];
 
-/// These need the small chunks of a simulated cluster.
-const CHUNK_BUGS: [PlantedBug; 2] = [
+/// Bugs of flow control. The first two need the small chunks of a simulated cluster.
+const STREAM_BUGS: [PlantedBug; 3] = [
     PlantedBug { name: "lost-last-part", faults: &[(Kill, Ingest)] },
     PlantedBug { name: "lost-first-chunk", faults: &[(Kill, Ingest)] },
+    PlantedBug { name: "start-before-snapshot", faults: &[(Kill, ReplicatedCompute); 3] },
 ];
 
 pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
     let shorten_schedule =
         |bug: PlantedBug| PlantedBug { faults: bug.faults.get(..MAX_STEP_COUNT).unwrap_or(bug.faults), ..bug };
-    PLANTED_BUGS.into_iter().chain(DISABLED_FIXES.iter().copied()).chain(CHUNK_BUGS).map(shorten_schedule)
+    PLANTED_BUGS.into_iter().chain(DISABLED_FIXES.iter().copied()).chain(STREAM_BUGS).map(shorten_schedule)
 }
 
 pub fn parse_bug(name: &str) -> Result<PlantedBug, String> {

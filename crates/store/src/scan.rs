@@ -81,6 +81,31 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         })
     }
 
+    /// Returns another scan with the same result and the same cost, however far the partition is compacted by now. No
+    /// chunk may have been read.
+    pub fn duplicate_unread(&self) -> Self
+    where
+        P: Clone,
+    {
+        let state = self.partition.state.read();
+        self.partition.pins.lock().push(self.index_timestamp);
+        Self {
+            partition: self.partition.clone(),
+            selection: self.selection.clone(),
+            errors: self.errors.clone(),
+            undo_batches: self.undo_batches.clone(),
+            corrections: self.corrections.clone(),
+            cursor: Some(Cursor::new(&state.table, &self.selection)),
+            deferred_rows: Vec::new(),
+            ..*self
+        }
+    }
+
+    /// Returns the number of changes that the scan has yet to undo, because its time is older than the indexes.
+    pub fn count_undo_rows(&self) -> usize {
+        self.undo_batches.iter().map(|logged| logged.batch.rows.len()).sum()
+    }
+
     /// Adds `sign` times the selected rows and the errors of `batch` to the result, which no chunk may have been read
     /// of. This extends a scan to times whose changes are outside the partition.
     pub fn add_changes(&mut self, batch: &UpdateBatch, sign: Diff) {
@@ -191,6 +216,13 @@ impl<P: Deref<Target = Partition>> Scan<P> {
     }
 }
 
+impl Partition {
+    /// Returns the number of distinct timestamps that scans pin.
+    pub fn count_pinned_times(&self) -> usize {
+        std::collections::BTreeSet::from_iter(self.pins.lock().iter()).len()
+    }
+}
+
 fn add_correction(corrections: &mut HashMap<Row, Diff>, selection: &Selection, row: &RowRef, diff: Diff) {
     if selection.matches_row(row) {
         match corrections.get_mut(row) {
@@ -215,5 +247,36 @@ impl<P: Deref<Target = Partition>> Drop for Scan<P> {
         if let Some(position) = pins.iter().position(|pin| *pin == self.index_timestamp) {
             pins.swap_remove(position);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_repr::Datum;
+
+    use super::*;
+    use crate::{Change, Retention};
+
+    #[test]
+    fn a_scan_that_waits_and_its_duplicates_have_nothing_to_undo() {
+        let partition = Arc::new(Partition::new(vec![0], 1));
+        let pack_row = |timestamp| Row::pack([Datum::Int(0), Datum::Int(timestamp as i64)]);
+        let write_row = |timestamp| {
+            partition.apply_upserts(timestamp, [Change::Upsert(&pack_row(timestamp))]);
+            partition.advance_upper(timestamp + 1);
+            partition.compact(&Retention { since: 1, index_since: timestamp, snapshots: Vec::new() });
+        };
+        write_row(1);
+        let waiting = partition.scan(1, Selection::All).unwrap();
+        (2..=50).for_each(write_row);
+        let duplicate = waiting.duplicate_unread();
+        assert_eq!(partition.count_pinned_times(), 1);
+        drop(waiting);
+        (51..=101).for_each(write_row);
+        for (scan, expected_undo_count) in [(duplicate, 0), (partition.scan(1, Selection::All).unwrap(), 200)] {
+            assert_eq!(scan.count_undo_rows(), expected_undo_count);
+            assert!(scan.filter(|chunk| !chunk.is_empty()).eq([RowBatch::from_iter([(pack_row(1), 1)])]));
+        }
+        assert_eq!(partition.count_pinned_times(), 0);
     }
 }

@@ -30,6 +30,7 @@ const COUNTERS: &[(&str, &str, &str)] = &[
     (SERVING_LOOKUPS, LOOKUP_METRIC, ""),
     ("leader changes", "tidemark_raft_leader_changes_total", ""),
     (RELAYED_MESSAGES, "tidemark_feed_messages_sent_total", ""),
+    ("snapshot admissions", "tidemark_snapshot_admissions_total", ""),
     ("snapshot installs", "tidemark_raft_snapshot_installs_total", ""),
     ("stream chunks", "tidemark_stream_chunks_total", ""),
     ("stream switches", "tidemark_stream_switches_total", ""),

@@ -10,13 +10,17 @@ use parking_lot::Mutex;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::{Timestamp, UpdateBatch};
 use tidemark_runtime::Service;
+use tidemark_runtime::timing::{OPERATION_TIMEOUT, RETRY_INTERVAL};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
+use super::admission::{AdmissionRequests, Assignment, SnapshotAdmission};
 use super::chunk_budget::{ChunkBudget, ChunkReservation};
 use super::consumer::{CheckContext, Consumer, ConsumerState, MIN_STALL_CHECKS, WaitingReader};
 use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError};
 use crate::ClusterView;
+use crate::cluster::Routing;
 use crate::link::LinkPool;
 
 /// One check in this many returns streams to their own lane. A stream gains nothing from returning sooner.
@@ -43,20 +47,25 @@ struct ClientState {
     links: LinkPool<StreamRoute>,
     options: StreamOptions,
     chunk_budget: Option<ChunkBudget>,
+    admission_requests: AdmissionRequests,
     next_stream_id: AtomicU64,
     consumers: Mutex<Vec<Weak<Consumer>>>,
 }
 
 impl ClientState {
-    fn check_consumers(&self, consumers: &[Arc<Consumer>], is_review: bool) {
+    fn load_routing(&self) -> Routing {
         let mut routing = self.cluster.load_routing();
         routing.lane = routing.metadata.get_lane(self.cluster.node_id);
+        routing
+    }
+
+    fn check_consumers(&self, consumers: &[Arc<Consumer>], is_review: bool) {
         let context = CheckContext {
             options: self.options,
             links: &self.links,
             next_stream_id: &self.next_stream_id,
             cluster: &self.cluster,
-            routing,
+            routing: self.load_routing(),
             is_review,
             published: self.cluster.get_published_timestamp(),
         };
@@ -118,6 +127,7 @@ impl StreamClient {
             links,
             options,
             chunk_budget,
+            admission_requests: AdmissionRequests::default(),
             next_stream_id: AtomicU64::new(0),
             consumers: Mutex::default(),
         });
@@ -165,6 +175,34 @@ impl StreamClient {
         let mut state = ConsumerState::new(sources, StreamStart::Snapshot { as_of }, usize::MAX);
         state.snapshot_budget = Some(budget.try_acquire_many_owned(0).expect("a budget is never closed"));
         self.open_consumer(state)
+    }
+
+    /// Waits until the workers of all `sources` have hydrated them and have admitted a snapshot. Returns `None` if a source
+    /// is not registered within 30 s.
+    pub async fn wait_for_admission(&self, sources: &[StreamSource]) -> Option<SnapshotAdmission> {
+        let deadline = Instant::now() + OPERATION_TIMEOUT;
+        while Instant::now() < deadline {
+            let request = self.0.admission_requests.request_admission(&self.0.cluster, self.assign_sources(sources));
+            if let Ok(admission) = request.await {
+                return Some(admission);
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        None
+    }
+
+    /// Returns the replicas on which a stream would open `sources` now.
+    fn assign_sources(&self, sources: &[StreamSource]) -> Assignment {
+        let (routing, published) = (self.0.load_routing(), self.0.cluster.get_published_timestamp());
+        let mut assignment = Assignment::new();
+        for partition in
+            sources.iter().flat_map(|source| routing.metadata.resolve_partition(source.partition, published))
+        {
+            if let Some((_, node)) = self.0.links.rank_replicas(&routing, partition, published).min() {
+                assignment.entry(node).or_default().push(partition);
+            }
+        }
+        assignment
     }
 
     fn open_consumer(&self, mut state: ConsumerState) -> UpdateStream {

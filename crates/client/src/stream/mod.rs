@@ -1,5 +1,6 @@
 //! The client of [update streams](tidemark_protocol::stream).
 
+mod admission;
 mod chunk_budget;
 mod client;
 mod consumer;
@@ -10,6 +11,7 @@ mod route;
 use tidemark_catalog::Catalog;
 use tidemark_repr::{CollectionId, SqlError, SqlState, Timestamp, UpdateBatch};
 
+pub use admission::SnapshotAdmission;
 pub use client::{StreamClient, StreamOptions, UpdateStream};
 
 use crate::cluster::{build_compacted_error, build_dropped_error};

@@ -17,6 +17,8 @@ use tidemark_repr::Timestamp;
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, LONG_CALL_TIMEOUT, MAINTENANCE_INTERVAL};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::snapshot_start::SnapshotStart;
+
 /// Hundreds of views of a few hundred thousand rows fit, and so keep sharing their scans.
 const BUDGET_BYTES: usize = 256 << 20;
 /// One snapshot arrives while another is computed.
@@ -32,6 +34,7 @@ pub(crate) struct ReceivedSnapshot {
     /// The first advance of `stream`.
     pub advance: StreamAdvance,
     pub slot: Option<OwnedSemaphorePermit>,
+    pub as_of: Timestamp,
 }
 
 /// Clones share the budget and the slots.
@@ -52,33 +55,37 @@ impl SnapshotBudget {
         Self { client, bytes, slots, retry_permits }
     }
 
-    /// Opens `sources`, and waits until their contents at `as_of` are in memory.
+    /// Opens `sources`, and waits until their contents at the time that `start` chooses are in memory.
     pub async fn receive_snapshot(
         self,
         sources: Vec<StreamSource>,
-        as_of: Timestamp,
+        mut start: SnapshotStart,
     ) -> Result<ReceivedSnapshot, StreamError> {
-        if let Some(result) = self.try_within_budget(&sources, as_of).await {
+        if let Some(result) = self.try_within_budget(&sources, &mut start).await {
             return result;
         }
         let mut retry_count = 0;
         loop {
-            self.wait_until_readable(&sources, as_of).await;
+            self.wait_until_readable(&sources, start.as_of).await;
             let slot = tokio::select! {
                 biased;
                 slot = self.slots.clone().acquire_owned() => slot.expect("the semaphore is never closed"),
                 _retry_permit = self.wait_for_retry(retry_count), if retry_count < RETRY_CONCURRENCIES.len() => {
-                    match self.try_within_budget(&sources, as_of).await {
+                    match self.try_within_budget(&sources, &mut start).await {
                         Some(result) => return result,
                         None => retry_count += 1,
                     }
                     continue;
                 }
             };
+            let _admission = start.prepare_attempt(&self.client, &sources).await;
+            let as_of = start.as_of;
             let mut stream = self.client.open(sources.clone(), StreamStart::Snapshot { as_of });
             tokio::select! {
                 biased;
-                advance = stream.recv() => return Ok(ReceivedSnapshot { advance: advance?, stream, slot: Some(slot) }),
+                advance = stream.recv() => {
+                    return Ok(ReceivedSnapshot { advance: advance?, stream, slot: Some(slot), as_of });
+                }
                 () = self.wait_until_unreadable(&sources, as_of) => {}
             }
         }
@@ -88,15 +95,17 @@ impl SnapshotBudget {
     async fn try_within_budget(
         &self,
         sources: &[StreamSource],
-        as_of: Timestamp,
+        start: &mut SnapshotStart,
     ) -> Option<Result<ReceivedSnapshot, StreamError>> {
+        let _admission = start.prepare_attempt(&self.client, sources).await;
+        let as_of = start.as_of;
         let mut stream = self.client.open_with_snapshot_budget(sources.to_vec(), as_of, self.bytes.clone());
         match stream.recv().await {
             Err(StreamError::SnapshotTooLarge { .. }) => {
                 metrics::counter!("tidemark_view_snapshot_restarts_total").increment(1);
                 None
             }
-            result => Some(result.map(|advance| ReceivedSnapshot { stream, advance, slot: None })),
+            result => Some(result.map(|advance| ReceivedSnapshot { stream, advance, slot: None, as_of })),
         }
     }
 

@@ -88,6 +88,8 @@ pub(crate) struct HostState {
     unregistered_stores: Mutex<unregistered::UnregisteredStores>,
     /// Admits the scans of large snapshots.
     pub snapshot_admissions: AdmissionQueue,
+    /// Admits the builds that choose their timestamp afterwards. Their scans then pass `snapshot_admissions` like others.
+    pub build_admissions: AdmissionQueue,
     pub parking_slots: Arc<Semaphore>,
     pub scan_slots: peek::ScanSlots,
     /// The stream connections whose writes wait for [`PartitionHost::flush_streams`] or for their delay.
@@ -181,6 +183,7 @@ impl PartitionHost {
             replicas: ArcSwap::default(),
             unregistered_stores: Mutex::default(),
             snapshot_admissions: AdmissionQueue::new(config.scan_threads),
+            build_admissions: AdmissionQueue::new(config.scan_threads),
             parking_slots: Arc::new(Semaphore::new(config.max_parked_peeks.min(Semaphore::MAX_PERMITS))),
             scan_slots: peek::ScanSlots::new(),
             delayed_connections: Mutex::default(),
@@ -199,6 +202,8 @@ impl PartitionHost {
             services.spawn(accept_connections(network.listen(service), state.clone(), peek::serve_connection));
         }
         services.spawn(accept_connections(network.listen(Service::Stream), state.clone(), stream::serve_connection));
+        let admission_listener = network.listen(Service::SnapshotAdmission);
+        services.spawn(accept_connections(admission_listener, state.clone(), stream::serve_admission));
         let (foreground, background) = (TaskControl::new(Priority::Foreground), TaskControl::new(Priority::Background));
         services.spawn(pool::spawn_task(foreground, maintenance::maintain_replicas(state.clone())));
         services.spawn(pool::spawn_task(background, maintenance::maintain_files(state.clone())));

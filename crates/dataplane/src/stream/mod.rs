@@ -1,5 +1,6 @@
 //! The server of [update streams](tidemark_protocol::stream).
 
+mod admission;
 mod catch_up;
 mod cursor;
 mod fanout;
@@ -12,6 +13,7 @@ mod snapshot;
 mod transformation;
 mod transformer;
 
+pub(crate) use admission::serve_admission;
 pub(crate) use catch_up::CatchUpQueue;
 pub(crate) use cursor::StreamCursor;
 pub(crate) use fanout::Fanout;

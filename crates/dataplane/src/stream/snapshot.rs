@@ -1,7 +1,7 @@
 //! Sends the snapshots of streams. Those that open together share scans.
 //!
-//! A worker that starts opens a stream for each input of each view, all at one timestamp. That time is
-//! older than the indexes, so a scan must undo changes, which is the same for all of them. They also
+//! A worker that starts opens a stream for each input of each view, all at one timestamp. If that time is
+//! older than the indexes, a scan must undo changes, which is the same for all of them. They also
 //! share one index of their filters.
 //!
 //! The streams of a scan advance together. They have one connection, and a client grants credit for a
@@ -9,6 +9,7 @@
 //! whose filter lists the keys of an index, which reads only their rows.
 //!
 //! A worker admits a few scans of large partitions at a time. Streams that wait for admission are joined by later ones.
+//! A scan [pins](pin_scan) its timestamp before it waits, so that it has no more to undo afterwards.
 
 use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
@@ -34,12 +35,15 @@ use crate::peek::wait_with_reports;
 /// How long a snapshot waits for others to share its scan.
 const GATHER_DELAY: Duration = Duration::from_millis(10);
 /// The scan of a partition with fewer rows costs less than that delay.
-const MIN_SHARED_ROW_COUNT: usize = 30_000;
+pub(super) const MIN_SHARED_ROW_COUNT: usize = 30_000;
 /// The total size of the partitions that a connection scans without admission. Each scan can buffer a copy of its
 /// partition, and a worker that starts opens one for every view and partition.
 const SMALL_SCAN_BUDGET_BYTES: usize = 16 << 20;
 /// The index entries that a scan reads under one acquisition of the lock.
 const CHUNK_ENTRY_COUNT: usize = 512;
+
+/// A pin keeps up to one version of each row and cannot be revoked, so further scans of a partition wait without one.
+const MAX_PINNED_TIME_COUNT: usize = 32;
 
 /// What a stream receives of its source's state at its start.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -112,10 +116,11 @@ impl SnapshotQueue {
         if let Some(scan) = start_index_scan(&member.task, as_of) {
             send_scan(vec![member], scan, as_of).await;
         } else if let Some(_permit) = self.try_admit_small_scan(&member.task) {
-            serve_members(vec![member], as_of, None).await;
+            serve_members(vec![member], as_of, None, None).await;
         } else if member.task.stream.mfp.as_deref().is_some_and(has_builtin) {
+            let pinned_scan = pin_scan(&member.task, as_of);
             let admission = member.task.host.snapshot_admissions.wait_for_admission().await;
-            serve_members(vec![member], as_of, Some(admission)).await;
+            serve_members(vec![member], as_of, pinned_scan, Some(admission)).await;
         } else {
             self.add_member(member, as_of);
         }
@@ -156,6 +161,7 @@ impl SnapshotQueue {
         if group.len() > 1 {
             return;
         }
+        let pinned_scan = pin_scan(&group[0].task, as_of);
         let groups = self.groups.clone();
         tidemark_runtime::spawn(async move {
             tokio::time::sleep(GATHER_DELAY).await;
@@ -168,7 +174,8 @@ impl SnapshotQueue {
             let scan_length = members.len().div_ceil(admissions.len());
             while !members.is_empty() {
                 let scan_members = members.split_off(members.len().saturating_sub(scan_length));
-                tidemark_runtime::spawn(serve_members(scan_members, as_of, admissions.pop()));
+                let scan = pinned_scan.as_ref().map(Scan::duplicate_unread);
+                tidemark_runtime::spawn(serve_members(scan_members, as_of, scan, admissions.pop()));
             }
         });
     }
@@ -208,6 +215,12 @@ fn start_index_scan(task: &StreamTask, as_of: Timestamp) -> Option<Scan> {
     None
 }
 
+/// Starts a scan of all rows that is read later, if `as_of` is in memory.
+fn pin_scan(task: &StreamTask, as_of: Timestamp) -> Option<Scan> {
+    let has_room = task.replica.store.count_pinned_times() < MAX_PINNED_TIME_COUNT;
+    has_room.then(|| task.replica.start_scan(as_of, Selection::All).ok()).flatten()
+}
+
 /// Starts a scan. While that reads history from disk, empty chunks show the client that the connection is alive.
 async fn open_scan(task: &StreamTask, as_of: Timestamp, selection: Selection) -> Result<Scan, Refusal> {
     let send_empty_chunk = || {
@@ -219,9 +232,18 @@ async fn open_scan(task: &StreamTask, as_of: Timestamp, selection: Selection) ->
 }
 
 /// Sends the snapshot chunks of `members`, of which there is at least one, from one scan of all rows.
-async fn serve_members(members: Vec<Member>, as_of: Timestamp, _admission: Option<Admission>) {
+async fn serve_members(
+    members: Vec<Member>,
+    as_of: Timestamp,
+    pinned_scan: Option<Scan>,
+    _admission: Option<Admission>,
+) {
     metrics::counter!("tidemark_snapshot_scans_total").increment(1);
-    match open_scan(&members[0].task, as_of, Selection::All).await {
+    let scan = match pinned_scan {
+        Some(scan) => Ok(scan),
+        None => open_scan(&members[0].task, as_of, Selection::All).await,
+    };
+    match scan {
         Ok(scan) => send_scan(members, scan, as_of).await,
         Err(refusal) => members.into_iter().for_each(|member| drop(member.reply.send(Err(refusal.clone())))),
     }
@@ -231,6 +253,7 @@ async fn serve_members(members: Vec<Member>, as_of: Timestamp, _admission: Optio
 async fn send_scan(members: Vec<Member>, scan: Scan, as_of: Timestamp) {
     // The rows of a few keys fit one slice, which must not wait for large scans.
     let mut priority = if scan.is_sequential() { Priority::Background } else { Priority::Foreground };
+    metrics::counter!("tidemark_snapshot_undone_rows_total").increment(scan.count_undo_rows() as u64);
     let mut errors = scan.get_errors().to_vec();
     let transformation = Transformation::new(members.iter().map(|member| member.task.stream.mfp.as_deref()));
     let mut job = SharedScan { scan, as_of, transformation };

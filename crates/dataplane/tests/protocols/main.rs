@@ -1,5 +1,6 @@
 //! Hosts and clients over real sockets, with the coordinator's feed replaced by channels.
 
+mod admissions;
 mod archives;
 mod fixture;
 mod lanes;

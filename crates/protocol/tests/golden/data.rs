@@ -115,6 +115,8 @@ fn stream_messages_keep_their_bytes() {
     let mut encodings = Encodings::default();
     encodings.add_messages("StreamRequest", opens.into_iter().chain(requests));
     encodings.add_messages("StreamResponse", responses);
+    encodings.add_messages("AdmissionRequest", [AdmissionRequest::Prepare(vec![PARTITION]), AdmissionRequest::Acquire]);
+    encodings.add_messages::<AdmissionResponse>("AdmissionResponse", [Ok(5), Err(Refusal::Unavailable)]);
     encodings.assert_pinned("stream");
 }
 

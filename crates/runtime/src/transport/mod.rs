@@ -72,6 +72,8 @@ pub enum Service {
     History,
     /// The usage of a node's memory accounts.
     Memory,
+    /// The admission of snapshots whose timestamp is not chosen yet.
+    SnapshotAdmission,
 }
 
 /// A failure of a connection or of a request.

@@ -313,3 +313,25 @@ async fn an_ingest_worker_stays_ready_beside_a_transaction_at_a_time_that_it_has
     let (_, body) = http.fetch_path("/readyz").await;
     assert!(!body.contains("waits for a transaction"), "{body}");
 }
+
+#[tokio::test]
+async fn a_moved_replica_starts_without_the_lookback() {
+    let flags =
+        ["--workers-per-cluster=2", "--set=compute.rebuild-lookback=1h", "--set=coordinator.default-history=1h"];
+    let cluster = TestCluster::start(&[&SMALL_CLUSTER[..4], &flags].concat());
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE parcels (id int PRIMARY KEY); INSERT INTO parcels VALUES (3), (4)").await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM parcels").await;
+    // All replicas of a younger view start at its creation.
+    wait_for_timeline(&client, 4500).await;
+    let timestamp = query_integer(&client, "SELECT mz_now()").await;
+    wait_for_timeline(&client, 1000).await;
+    expect_failure(cluster.run_tool(&["drain", &fetch_worker(&client).await, "--timeout=1ms"]), "still holds");
+    wait_until_rows(&client, "SELECT count(*) FROM tidemark.placements WHERE name = 'total' AND is_hydrated", &["2"])
+        .await;
+    let read_log = |index| std::fs::read_to_string(cluster.get_directory().join(format!("logs/compute-{index}.log")));
+    let logs: String = (0..2).map(|index| read_log(index).unwrap()).collect();
+    let starts = logs.split_whitespace().filter_map(|word| word.strip_prefix("as_of=")?.parse().ok());
+    assert!(starts.max() > Some(timestamp), "{logs}");
+    assert_eq!(query_rows(&client, &format!("SELECT * FROM total AS OF {timestamp}")).await, ["7"]);
+}
