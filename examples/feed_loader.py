@@ -1,8 +1,9 @@
 """Loads a CSV file of scan events exactly once, whatever fails.
 
-Each batch advances the feed's offset row in the batch's own transaction. After any failure, an
-unknown commit outcome included, the offset says which rows are stored. Two loaders of one feed
-conflict on that row, so only one of them commits a given batch. The row also has a checksum of the
+Each batch advances the feed's offset row in the batch's own transaction. After any failure, the offset
+says which rows are stored. A batch with an unknown outcome and its repetition conflict on that row,
+so only one of them commits, and the loader need not end its old session or wait for the deadline.
+The same holds for two loaders of one feed. The row also has a checksum of the
 stored rows, so a file may grow, but another file needs another --feed. A last row without a line
 terminator can be incomplete, and is left for a later run.
 

@@ -61,6 +61,8 @@ pub enum Outcome {
     Aborted,
     /// 40003, or no response.
     Unknown,
+    /// The same, and then the documented check did not find its writes.
+    FoundAbsent,
 }
 
 /// A transaction that writes. It also inserts a [`Receipt`] beside each row that it writes.

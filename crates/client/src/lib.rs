@@ -31,7 +31,7 @@ pub use peek::{
 pub use stream::{
     SnapshotAdmission, SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, UpdateStream,
 };
-pub use write::{ReadReservation, WriteClient};
+pub use write::{CommitGate, ReadReservation, WriteClient};
 
 /// What a role needs from its process.
 #[derive(Clone)]

@@ -16,7 +16,7 @@ use tidemark_catalog::RoleIdentity;
 use tidemark_catalog::metadata::{Metadata, NodeStatus, PROCESS_ID_RANGE, Role};
 use tidemark_client::NodeContext;
 use tidemark_protocol::sessions::{Activity, PeerRequest, PeerResponse, SessionDescription, Signal, SignalAuthority};
-use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState};
+use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, planted};
 use tidemark_runtime::timing::STATUS_TIMEOUT;
 use tidemark_runtime::{RpcPool, Service, serve_requests};
 
@@ -115,10 +115,17 @@ impl SessionRegistry {
     pub fn start(node: &NodeContext) -> Arc<Self> {
         let range_start = find_range_start(&node.control.get_metadata(), node.control.get_node_id());
         let peers = RpcPool::new(&node.network, Service::Frontend);
-        let registry = Arc::new(Self { node: node.clone(), range_start, peers, table: Mutex::default() });
+        // After a restart, clients terminate their lost sessions by identifier. Those must not name the new ones.
+        let table = SessionTable { last_offset: rand::random_range(0..PROCESS_ID_RANGE), ..SessionTable::default() };
+        let registry = Arc::new(Self { node: node.clone(), range_start, peers, table: Mutex::new(table) });
         let served = registry.clone();
         let handler = move |request| std::future::ready(served.answer_request(request));
-        tidemark_runtime::spawn(serve_requests(&node.network, Service::Frontend, handler));
+        let (server, control) = (serve_requests(&node.network, Service::Frontend, handler), node.control.clone());
+        tidemark_runtime::spawn(async move {
+            // An earlier process of this node can commit for its sessions until this registration is published.
+            control.wait_until_published(control.get_metadata().timestamp).await;
+            server.await
+        });
         registry
     }
 
@@ -175,20 +182,25 @@ impl SessionRegistry {
         lists.flatten().collect()
     }
 
-    /// Sends `signal` to the session `process_id` of any frontend. Returns whether it was found.
+    /// Sends `signal` to the session `process_id` of any frontend. Returns whether it was found, and fails with 57P03 if
+    /// its frontend does not answer.
     pub async fn send_signal(&self, process_id: i32, signal: Signal, authority: SignalAuthority) -> SqlResult<bool> {
         let (metadata, range_start) = (self.node.control.get_metadata(), process_id - process_id % PROCESS_ID_RANGE);
         let is_owner = |node| match node == self.node.control.get_node_id() {
             true => self.range_start == Some(range_start),
             false => find_range_start(&metadata, node) == Some(range_start),
         };
-        let mut is_found = false;
-        for response in self.ask_frontends(PeerRequest::Signal { process_id, signal, authority }, is_owner).await {
-            if let PeerResponse::Signaled(result) = response {
-                is_found |= result?;
+        let responses = self.ask_frontends(PeerRequest::Signal { process_id, signal, authority }, is_owner).await;
+        match (responses.into_iter().next(), metadata.list_nodes(Role::Frontend).find(|node| is_owner(node.id))) {
+            (Some(PeerResponse::Signaled(result)), _) => result,
+            (_, Some(owner)) if !planted::is_active("unconfirmed-termination") => {
+                let message =
+                    format!("cannot signal process {process_id}: its frontend {} does not answer", owner.name);
+                Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)
+                    .with_hint("Retry once that frontend has restarted, or remove it with `tidemark drain`."))
             }
+            _ => Ok(false),
         }
-        Ok(is_found)
     }
 
     async fn ask_frontends(&self, request: PeerRequest, is_selected: impl Fn(NodeId) -> bool) -> Vec<PeerResponse> {

@@ -80,6 +80,11 @@ impl Connection {
         &self.registration
     }
 
+    /// Returns an owned reference to the same handle.
+    pub fn share_handle(&self) -> Arc<SessionHandle> {
+        self.registration.share_handle()
+    }
+
     /// Returns on `thread`, which watches the socket from the first call onwards.
     pub async fn move_to_thread(&mut self, thread: &SessionThread) {
         if !self.is_on_session_thread {

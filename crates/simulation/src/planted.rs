@@ -20,6 +20,8 @@ const DISABLED_FIXES: &[PlantedBug] = &[
     PlantedBug { name: "token-without-epoch", faults: &[(Fork, CoordinatorLeader)] },
     PlantedBug { name: "token-past-end-of-epoch", faults: &[(Fork, CoordinatorLeader)] },
     PlantedBug { name: "token-of-start-epoch", faults: &[(Kill, CoordinatorLeader); 2] },
+    PlantedBug { name: "deadline-by-elapsed-time", faults: &[(StalledPublication, CoordinatorLeader)] },
+    PlantedBug { name: "unconfirmed-termination", faults: &[(PausedCommit, Frontend)] },
     PlantedBug { name: "missed-existing-error", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "outage-as-running-time", faults: &[(QuorumLoss, CoordinatorLeader)] },
     PlantedBug { name: "unreachable-leader-stays", faults: &[(UnacceptedConnections, Ingest)] },

@@ -145,6 +145,13 @@ pub enum FaultKind {
     /// A copy of all data directories starts as another deployment.
     #[value(skip)]
     Fork,
+    /// The coordinators cannot reach each other for longer than the lifetime of a write, from a moment at which cuts are
+    /// replicated but unpublished.
+    #[value(skip)]
+    StalledPublication,
+    /// A frontend is paused before it reads a `COMMIT`, for longer than the check of that commit on another one takes.
+    #[value(skip)]
+    PausedCommit,
 }
 
 impl FaultKind {

@@ -92,6 +92,11 @@ fn an_unknown_outcome_may_be_either_but_reads_must_agree() {
 }
 
 #[test]
+fn a_write_must_not_appear_after_it_was_found_absent() {
+    assert_violations(&[Promise::Atomicity], |history| history.transactions[0].outcome = Outcome::FoundAbsent);
+}
+
+#[test]
 fn a_limited_read_must_return_the_first_rows_in_order() {
     let (second_row, third_row) = ([1, 0, 2, 5], [2, 0, 2, 9]);
     let (range, top_k) = (Limit::KeyRange { first_bucket: 1, row_count: 1 }, Limit::TopK(2));

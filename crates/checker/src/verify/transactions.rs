@@ -40,6 +40,7 @@ fn find_receipt_mismatch(transaction: &Transaction, receipts: &[Receipt]) -> Opt
     let is_atomic = receipts.len() == targets.len() && receipts.iter().all(|receipt| receipt.timestamp == timestamp);
     match transaction.outcome {
         Outcome::Aborted => Some((Promise::Atomicity, "an aborted transaction took effect")),
+        Outcome::FoundAbsent => Some((Promise::Atomicity, "a write appeared after the check of its unknown outcome")),
         _ if !is_atomic => Some((Promise::Atomicity, "a transaction did not take effect once at one timestamp")),
         Outcome::Committed(Some(acknowledged)) if acknowledged != timestamp => {
             Some((Promise::Durability, "a write took effect at another timestamp than the acknowledged one"))

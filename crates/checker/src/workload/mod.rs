@@ -5,6 +5,7 @@ mod connection;
 mod copy_format;
 mod copy_subscriber;
 mod options;
+mod outcome_check;
 mod outdated_plans;
 mod plan_reuser;
 mod reader;

@@ -39,6 +39,7 @@ impl Report {
                 Outcome::Committed(_) => "commits",
                 Outcome::Aborted => "aborts",
                 Outcome::Unknown => "unknown outcomes",
+                Outcome::FoundAbsent => "unknown outcomes found absent",
             };
             *counts.entry(name).or_default() += 1;
         }

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tokio::task::JoinSet;
 
 use super::Recorder;
 use super::connection::{Connection, Failure, ReadScope};
+use super::outcome_check::UnknownCommit;
 use super::reader::UNDEFINED_TABLE;
 use super::subscriber::ResumePoint;
 use crate::gaps::Probe;
@@ -169,6 +171,9 @@ pub struct Session {
     pub resume_point: Option<ResumePoint>,
     /// Set by an operation after which the session moves to the next frontend.
     pub should_reconnect: bool,
+    /// The last commit of the current connection, if its outcome is unknown.
+    pub unknown_commit: Option<UnknownCommit>,
+    pub outcome_checks: JoinSet<()>,
 }
 
 impl Session {
@@ -182,14 +187,23 @@ impl Session {
             first_feed_id: None,
             resume_point: None,
             should_reconnect: false,
+            unknown_commit: None,
+            outcome_checks: JoinSet::new(),
         }
     }
 
     /// Repeats `activity` until the workload stops.
     pub async fn run_activity(mut self, activity: Activity) {
         while !self.recorder.is_stopping() {
-            match self.connect_frontend(self.frontend_index).await {
-                Ok(connection) => self.use_connection(&connection, activity).await,
+            let connect = async {
+                let connection = self.connect_frontend(self.frontend_index).await?;
+                Ok((connection.query_integer("SELECT pg_backend_pid()").await?, connection))
+            };
+            match connect.await {
+                Ok((process_id, connection)) => {
+                    self.use_connection(&connection, activity).await;
+                    self.start_outcome_check(connection, process_id);
+                }
                 Err(failure) => self.handle_failure(failure, activity).await,
             }
             self.frontend_index += 1;

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 
 use super::connection::{Connection, Failure, ReadScope};
+use super::outcome_check::UnknownCommit;
 use super::session::Session;
 use crate::history::{Increment, Outcome, Snapshot, Transaction};
 use crate::model::{Key, Table};
@@ -88,6 +89,8 @@ impl Session {
             }
             Err(failure) if failure.is_outcome_unknown() => {
                 self.first_feed_id = None;
+                self.unknown_commit =
+                    writes.first().map(|&(key, _)| UnknownCommit { transaction_id: id, key, failure: failure.clone() });
                 Outcome::Unknown
             }
             Err(_) => Outcome::Aborted,

@@ -24,6 +24,7 @@ use tokio::time::Instant;
 
 use super::feed::Feed;
 use super::feed_link::FeedLink;
+use crate::CommitGate;
 
 /// A request fails if no leader answers it within this time.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -88,7 +89,7 @@ impl ControlClient {
         let build_request = |request_id| ControlRequest::Register { request_id, registration: registration.clone() };
         // A second registration of this process only replaces an incarnation that it has never used.
         let registered = loop {
-            match self.submit_change(build_request).await {
+            match self.submit_change(None, build_request).await {
                 Ok(result) => break result?,
                 Err(error) => tracing::warn!(error = error.detail, "still waiting to register"),
             }
@@ -265,9 +266,21 @@ impl ControlClient {
 
     /// Applies `operations` atomically, waits until they are published, and returns their timestamp.
     pub async fn execute_ddl(&self, operations: Vec<CatalogOp>) -> SqlResult<Timestamp> {
+        self.execute_ddl_with_gate(operations, None).await
+    }
+
+    /// Like [`ControlClient::execute_ddl`], but starts only the attempts that `gate` admits.
+    pub async fn execute_ddl_with_gate(
+        &self,
+        operations: Vec<CatalogOp>,
+        gate: Option<&CommitGate>,
+    ) -> SqlResult<Timestamp> {
         Self::check_ddl_size(&operations)?;
-        self.change_metadata(|request_id| ControlRequest::ExecuteDdl { request_id, operations: operations.clone() })
-            .await
+        self.change_metadata(gate, |request_id| ControlRequest::ExecuteDdl {
+            request_id,
+            operations: operations.clone(),
+        })
+        .await
     }
 
     /// Fails with 54000 if `operations` are too large for one transaction.
@@ -284,22 +297,26 @@ impl ControlClient {
 
     /// Marks the node `name` as draining.
     pub async fn drain_node(&self, name: &str) -> SqlResult<Timestamp> {
-        self.change_metadata(|request_id| ControlRequest::Drain { request_id, name: name.into() }).await
+        self.change_metadata(None, |request_id| ControlRequest::Drain { request_id, name: name.into() }).await
     }
 
     /// See [`ControlRequest::DiscardHistory`].
     pub async fn discard_history(&self, name: &str) -> SqlResult<Timestamp> {
-        self.change_metadata(|request_id| ControlRequest::DiscardHistory { request_id, name: name.into() }).await
+        self.change_metadata(None, |request_id| ControlRequest::DiscardHistory { request_id, name: name.into() }).await
     }
 
     /// Makes all later cuts greater than `timestamp`, and returns the timestamp of a published one.
     pub async fn advance_timeline(&self, timestamp: Timestamp) -> SqlResult<Timestamp> {
-        self.change_metadata(|_| ControlRequest::AdvanceTimeline(timestamp)).await
+        self.change_metadata(None, |_| ControlRequest::AdvanceTimeline(timestamp)).await
     }
 
     /// The leader answers, also with an error, only once the request's cut is published.
-    async fn change_metadata(&self, build_request: impl Fn(RequestId) -> ControlRequest) -> SqlResult<Timestamp> {
-        let value = self.submit_change(build_request).await??;
+    async fn change_metadata(
+        &self,
+        gate: Option<&CommitGate>,
+        build_request: impl Fn(RequestId) -> ControlRequest,
+    ) -> SqlResult<Timestamp> {
+        let value = self.submit_change(gate, build_request).await??;
         self.wait_for_metadata(value.metadata_version).await;
         self.get_feed().record_published(value);
         Ok(get_cut_timestamp(value))
@@ -309,17 +326,24 @@ impl ControlClient {
     /// the future is dropped. The outer error is 40003, or 57P03 if nothing was changed.
     async fn submit_change(
         &self,
+        gate: Option<&CommitGate>,
         build_request: impl Fn(RequestId) -> ControlRequest,
     ) -> SqlResult<SqlResult<OracleValue>> {
         let build_unknown_error = |detail: String| {
-            SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, "the outcome of the change is unknown")
-                .with_detail(detail)
+            SqlError::new(
+                SqlState::STATEMENT_COMPLETION_UNKNOWN,
+                "no coordinator leader has reported the result of the change",
+            )
+            .with_detail(detail)
         };
         let (expiry, mut created_at) = (Instant::now() + REQUEST_TIMEOUT, self.get_published().timestamp);
         // Each repetition takes a round trip, and starts from a later cut.
         while Instant::now() < expiry {
-            let request = build_request(RequestId::new(rand::random(), created_at));
-            match self.call_leader_counting_copies(&request).await {
+            let request_id = RequestId::new(rand::random(), created_at);
+            if let Some(gate) = gate {
+                gate.admit_attempt(self, created_at, request_id.deadline, expiry).await?;
+            }
+            match self.call_leader_counting_copies(&build_request(request_id)).await {
                 Ok((ControlResponse::Changed(result), _)) => return Ok(result),
                 Ok((ControlResponse::Expired { is_forgotten: true, .. }, 2..)) => {
                     return Err(build_unknown_error("the coordinators no longer record its result".into()));

@@ -20,6 +20,7 @@ use tidemark_timeline::TransactionId;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::CommitGate;
 use super::round_trips::report_round_trips;
 use super::route::{Delivery, LogRoute, Workers};
 use crate::ControlClient;
@@ -31,6 +32,8 @@ const SINGLE_LOG_LIFETIME_MS: u64 = 10_000;
 const CROSS_LOG_LIFETIME_MS: u64 = 2_000;
 /// Timeouts and lifetimes grow by one millisecond for this many bytes.
 const BYTES_PER_MS: usize = 5_000;
+/// The limit of that growth. Clients rely on the longest lifetime, 60 s, after a lost connection.
+const MAX_ALLOWANCE_MS: u64 = 50_000;
 
 /// The route of each log that has been written.
 pub(super) type Routes = Mutex<HashMap<LogId, Arc<LogRoute>>>;
@@ -83,7 +86,16 @@ impl WriteClient {
     ///
     /// Leader changes are retried internally and never apply a transaction twice. If the future is
     /// dropped, the outcome is unknown: the current attempt can commit until its deadline, and no other starts.
-    pub async fn commit(&self, mut request: CommitRequest) -> Result<Timestamp, CommitError> {
+    pub async fn commit(&self, request: CommitRequest) -> Result<Timestamp, CommitError> {
+        self.commit_with_gate(request, None).await
+    }
+
+    /// Like [`WriteClient::commit`], but starts only the attempts that `gate` admits.
+    pub async fn commit_with_gate(
+        &self,
+        mut request: CommitRequest,
+        gate: Option<Arc<CommitGate>>,
+    ) -> Result<Timestamp, CommitError> {
         request.writes.retain(|writes| !writes.changes.is_empty());
         if request.writes.is_empty() && request.dependencies.operations.is_empty() {
             // The result of a scheduled transaction holds only at its deadline.
@@ -107,13 +119,13 @@ impl WriteClient {
         }
         let parts: Vec<Part> = parts.into_iter().map(|(log, request)| self.build_part(log, request)).collect();
         if parts.len() == 1 && !has_ddl && !options.is_scheduled {
-            return self.commit_parts(&parts, &dependencies, options, || false).await;
+            return self.commit_parts(&parts, &dependencies, options, gate, || false).await;
         }
         // A task of its own finishes or aborts the prepares of the current attempt even if the caller is cancelled.
         let (client, (sender, receiver)) = (self.clone(), oneshot::channel());
         tidemark_runtime::spawn(async move {
             let _memory = memory;
-            let result = client.commit_parts(&parts, &dependencies, options, || sender.is_closed()).await;
+            let result = client.commit_parts(&parts, &dependencies, options, gate, || sender.is_closed()).await;
             sender.send(result).ok();
         });
         receiver.await.unwrap_or_else(|_| Err(CommitError::Unknown("the task of the commit has ended".into())))
@@ -158,11 +170,12 @@ impl WriteClient {
         parts: &[Part],
         dependencies: &CatalogDependencies,
         options @ CommitOptions { deadline, is_scheduled, .. }: CommitOptions,
+        gate: Option<Arc<CommitGate>>,
         is_cancelled: impl Fn() -> bool,
     ) -> Result<Timestamp, CommitError> {
         let control = &self.workers.control;
         let byte_size: usize = parts.iter().map(|part| part.request.get_byte_size()).sum();
-        let allowance_ms = (byte_size / BYTES_PER_MS) as u64;
+        let allowance_ms = MAX_ALLOWANCE_MS.min((byte_size / BYTES_PER_MS) as u64);
         let expiry = Instant::now() + OPERATION_TIMEOUT + Duration::from_millis(allowance_ms);
         let mut needs_coordinator = parts.len() > 1 || !dependencies.operations.is_empty() || is_scheduled;
         let mut lifetime_ms = if needs_coordinator { CROSS_LOG_LIFETIME_MS } else { SINGLE_LOG_LIFETIME_MS };
@@ -170,6 +183,9 @@ impl WriteClient {
             let published = control.get_published().timestamp;
             let max_deadline = if is_scheduled { deadline } else { published + lifetime_ms + allowance_ms };
             let id = TransactionId { deadline: deadline.min(max_deadline), nonce: rand::random() };
+            if let Some(gate) = &gate {
+                gate.admit_attempt(control, published, id.deadline, expiry).await.map_err(CommitError::Refused)?;
+            }
             let result = match parts {
                 [part] if !needs_coordinator => commit_in_one_log(part, id, expiry).await,
                 _ => self.commit_across_logs(parts, dependencies, id, options, expiry).await,

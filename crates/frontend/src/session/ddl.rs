@@ -18,7 +18,7 @@ use super::pending_ddl::{DdlSource, PendingDdl, get_ddl_plan};
 use super::prepare::Prepared;
 use super::query::{add_wait_cause, build_statement_context};
 use super::snapshot::StatementSnapshot;
-use super::transaction::{Block, report_unknown_outcome};
+use super::transaction::Block;
 use super::write::MAX_RETRY_TIME;
 use crate::protocol::Severity;
 
@@ -114,11 +114,9 @@ impl Session {
         if operations.iter().all(CatalogOp::is_guard) {
             return Ok(Ok(()));
         }
-        self.connection.check_interruptions()?;
-        let outcome = self.connection.wait_for(self.frontend.node.control.execute_ddl(operations)).await;
-        match outcome.map_err(report_unknown_outcome)? {
-            Err(error) if error.state == SqlState::STATEMENT_COMPLETION_UNKNOWN => Err(error),
-            result => Ok(result.map(|timestamp| self.timeline.record_commit(timestamp))),
-        }
+        self.run_commit(|frontend, gate| {
+            Box::pin(async move { frontend.node.control.execute_ddl_with_gate(operations, Some(&gate)).await })
+        })
+        .await
     }
 }

@@ -28,6 +28,7 @@ mod simple;
 mod snapshot;
 mod transaction;
 mod unconfirmed_write;
+mod unknown_outcome;
 mod write;
 
 use std::sync::Arc;

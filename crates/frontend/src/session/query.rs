@@ -382,8 +382,13 @@ impl Session {
             } else {
                 SignalAuthority::Role(user.clone())
             };
-            let delivery = self.frontend.sessions.send_signal(process_id as i32, signal, authority);
-            datums[column] = Datum::Bool(self.connection.wait_for(delivery).await??);
+            datums[column] = Datum::Bool(match signal {
+                Signal::Terminate => Box::pin(self.terminate_session(process_id as i32, authority)).await?,
+                _ => {
+                    let delivery = self.frontend.sessions.send_signal(process_id as i32, signal, authority);
+                    self.connection.wait_for(delivery).await??
+                }
+            });
         }
         Ok(Row::pack(datums))
     }

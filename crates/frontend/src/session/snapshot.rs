@@ -15,6 +15,7 @@ use tidemark_timeline::{
     InputFrontier, Isolation, PublishedTimestamp, Selection, SelectionError, SelectionRequest, SessionFloor,
     select_timestamp,
 };
+use tokio::sync::oneshot;
 
 use super::Session;
 use super::transaction::Block;
@@ -25,6 +26,8 @@ use crate::statement::{Action, Compiled, Select};
 /// What a session remembers between transactions.
 pub struct SessionTimeline {
     floor: SessionFloor,
+    /// After 40003, the deadline of that commit, and the receiver of a published timestamp that reflects its outcome.
+    pub(super) pending_floor: Option<(Timestamp, oneshot::Receiver<Timestamp>)>,
     /// The oracle's latest answer, with the connection's receive count when it was asked.
     oracle_answer: Option<(u64, ReadSnapshot)>,
     /// The collections of the previous transaction in a stale mode, which predict those of the next.
@@ -38,6 +41,7 @@ impl SessionTimeline {
     pub fn new(read_timestamp: Timestamp, min_timestamp: Option<Timestamp>) -> Self {
         Self {
             floor: SessionFloor::new(PublishedTimestamp::from_oracle_answer(read_timestamp), min_timestamp),
+            pending_floor: None,
             oracle_answer: None,
             predicted_inputs: BTreeSet::new(),
             last_commit_timestamp: None,
@@ -143,6 +147,7 @@ impl Session {
         if let Some(answer) = self.find_oracle_answer() {
             return Ok(answer.clone());
         }
+        self.wait_for_unknown_outcome().await?;
         let receive_count = self.connection.get_receive_count();
         let reads = &self.frontend.reads;
         let oracle = if self.prefetch.is_fully_cached() { &self.thread.oracle } else { reads.get_oracle() };

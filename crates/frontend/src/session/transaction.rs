@@ -11,7 +11,7 @@ use tidemark_catalog::QualifiedName;
 use tidemark_client::ReadSnapshot;
 use tidemark_protocol::write::CommitRequest;
 use tidemark_query::Transaction;
-use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, Timestamp, planted};
+use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, planted};
 use tidemark_sql::plan::SessionCommand;
 use tokio::time::Instant;
 
@@ -207,16 +207,17 @@ impl Session {
 
     /// Sends `request` to its logs, and waits until its commit is published.
     pub(super) async fn commit_request(&mut self, request: CommitRequest) -> SqlResult<()> {
-        self.connection.check_interruptions()?;
         let start = Instant::now();
-        let outcome = self.connection.wait_for(self.frontend.writes.commit(request)).await;
-        let timestamp: Timestamp = outcome.map_err(report_unknown_outcome)??;
-        // Even after an interruption the session reads its own write, but only a published timestamp may be shown.
-        self.timeline.raise_floor(timestamp);
-        if !planted::is_active("ack-before-publication") {
-            self.wait_until_published(timestamp).await.map_err(report_unknown_outcome)?;
-        }
-        self.timeline.record_commit(timestamp);
+        let outcome = self.run_commit(|frontend, gate| {
+            Box::pin(async move {
+                let timestamp = frontend.writes.commit_with_gate(request, Some(gate)).await?;
+                if !planted::is_active("ack-before-publication") {
+                    frontend.node.control.wait_until_published(timestamp).await;
+                }
+                Ok(timestamp)
+            })
+        });
+        outcome.await??;
         self.frontend.commit_seconds.record(start.elapsed());
         Ok(())
     }
@@ -289,10 +290,4 @@ impl Session {
             Block::Explicit | Block::Failed => Ok(()),
         }
     }
-}
-
-/// Converts an `interruption` that came after a commit was sent.
-pub(super) fn report_unknown_outcome(interruption: SqlError) -> SqlError {
-    let message = format!("the outcome of the commit is unknown: {}", interruption.message);
-    SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message)
 }

@@ -27,6 +27,7 @@ impl Session {
         if !prepared.compiled.may_skip_oracle() || self.find_oracle_answer().is_some() {
             return Ok(None);
         }
+        self.wait_for_unknown_outcome().await?;
         let snapshot = self.frontend.reads.hold_published_snapshot();
         if let Some(snapshot) = snapshot.as_ref().filter(|_| planted::is_active("unconfirmed-planning-error")) {
             self.resolve_plan(prepared, &snapshot.catalog)?;

@@ -97,6 +97,7 @@ impl Session {
         if let Some(catalog) = self.find_catalog() {
             return self.resolve_plan(prepared, catalog).map(Some);
         }
+        self.wait_for_unknown_outcome().await?;
         let reads = &self.frontend.reads;
         match self.connection.wait_for(timeout(COPY_ORACLE_TIMEOUT, reads.acquire_read_snapshot())).await? {
             Ok(snapshot) => self.resolve_plan(prepared, &snapshot.catalog).map(Some),

@@ -118,7 +118,7 @@ impl From<CommitError> for SqlError {
             }
             CommitError::DeadlinePassed(_) => SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
                 .with_hint("Retry the transaction, or compare with now() if the result need not hold at the commit."),
-            CommitError::Unknown(_) => SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, message),
+            CommitError::Unknown(cause) => SqlError::new(SqlState::STATEMENT_COMPLETION_UNKNOWN, cause),
             CommitError::Refused(error) => error,
         }
     }

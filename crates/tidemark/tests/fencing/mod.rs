@@ -17,4 +17,5 @@ mod recoverable_replicas;
 mod resume_tokens;
 mod retries;
 mod slow_links;
+mod unknown_outcomes;
 mod unreadable_files;

@@ -7,6 +7,7 @@ mod history;
 mod identity;
 mod operations;
 mod partitions;
+mod paused_commit;
 mod quorum;
 mod serving;
 
@@ -265,6 +266,8 @@ impl Injector<'_> {
             FaultKind::KillOtherServingWorkers => self.restart_serving_workers(Some(node)).await?,
             FaultKind::KillAllServingWorkers => self.restart_serving_workers(None).await?,
             FaultKind::QuorumPartition => self.partition_coordinators().await,
+            FaultKind::PausedCommit => self.pause_before_commit().await?,
+            FaultKind::StalledPublication => self.stall_publication().await,
             FaultKind::RestartWithoutPeer => self.restart_without_peer(false).await?,
             FaultKind::RollbackWithoutPeer => self.restart_without_peer(true).await?,
             FaultKind::QuorumLoss => self.stop_other_coordinators().await?,

@@ -19,6 +19,10 @@ const VIEW_LAG: Duration = Duration::from_millis(200);
 const LAG_WAIT: Duration = Duration::from_secs(1);
 /// Twice the smallest staleness bound of the workload.
 const MIN_PARTITION_DURATION: Duration = Duration::from_secs(2);
+/// With this delay between the coordinators, a cut is almost always in flight.
+const COORDINATOR_DELAY: Duration = Duration::from_millis(50);
+/// Longer than the statement timeout and the lifetime of a write together.
+const PUBLICATION_STALL: Duration = Duration::from_secs(16);
 const RETAINED_HISTORY: Duration = Duration::from_secs(6);
 /// The running time for which that history is checked. The rest allows for the time to detect an outage.
 const CHECKED_HISTORY: Duration = Duration::from_secs(4);
@@ -40,6 +44,15 @@ impl Injector<'_> {
         self.duration += MIN_PARTITION_DURATION;
         self.block_links(&list_links_among(self.topology.list_coordinators())).await;
         self.set_view_lag(false);
+    }
+
+    /// The cuts in flight are published only after the stall, although their timestamps precede it.
+    pub(super) async fn stall_publication(&mut self) {
+        let links = list_links_among(self.topology.list_coordinators());
+        self.cluster.network.set_condition(&links, Some(Condition::Delayed(COORDINATOR_DELAY)));
+        sleep(LAG_WAIT).await;
+        self.duration = PUBLICATION_STALL;
+        self.block_links(&links).await;
     }
 
     pub(super) async fn stop_other_coordinators(&mut self) -> anyhow::Result<()> {

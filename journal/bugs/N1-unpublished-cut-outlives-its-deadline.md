@@ -1,0 +1,13 @@
+# N1: a write appears after its deadline has passed by every clock
+
+**Found by** a review of the write protocol; a script on real processes confirmed it.
+
+**How it showed.** A `COMMIT` gave 40003. The client waited 15 s, longer than the documented 10 s, and a strict read lacked the row. Then the row appeared. No clock was wrong.
+
+**Cause.** The cut was committed but unpublished when the leader died. The other two coordinators served the oracle, and could not reach each other. The deadline bounds the
+timestamp of the cut, and says nothing about when it is published.
+
+**Fix.** [Deadlines exist only on the timeline](../decisions/unknown-outcomes.md).
+
+**Tests.** `a_committed_cut_that_is_published_after_the_lifetime_is_not_missed` holds back the publication by pausing the only witness, which needs no race. The simulator's
+`StalledPublication` has the original partition, with rows, and finds the planted bug `deadline-by-elapsed-time`.
