@@ -1,13 +1,13 @@
 # D36: an outage expires no deadline while the timeline is ahead of the wall clock
 
-**Partly open. Found by** the tester of the operator's tools.
+**Found by** the tester of the operator's tools.
 
 **How it showed.** A leader's clock had once been 2 minutes ahead. Later, a write that had given 40003 committed after an outage of 20 s and
 after a read without its row, so the documented retry stored it twice.
 
 **Cause.** A new leader continued at the last cut. Only a wall clock ahead of that cut made the outage count.
 
-**Fix** (`coordinator/src/timeline_estimate.rs`). A leader whose process has seen cuts being made continues by its monotonic clock. For a
+**First fix** (`coordinator/src/timeline_estimate.rs`). A leader whose process has seen cuts being made continues by its monotonic clock. For a
 restarted one, the replicated state has the last leader's lead over its wall clock, which gives the wall time since the last cut. It adds at most
 65 s of that, which exceeds every deadline, and 11 s if its clock is over 1 s before that of the last cut.
 
@@ -44,3 +44,7 @@ and `stored_leads_measure_each_outage_exactly_under_constant_skew`.
 **What else remains.** A lead that the new leader could not store: at the first start after an upgrade, with a disk that refused the write, after a step just
 before the crash, or if its last process received every cut late. Its disk and clock then equal those of a node without that lead after a shorter outage, so no local rule
 can do better. Asking the other coordinators for their estimates would narrow this, but not close it, since a majority can be in that state. That is not built.
+
+**Third fix**, which replaces both. N1 showed that no measurement of the outage is enough. The client's check now waits on the timeline, so an outage need not take time on it:
+see [unknown outcomes](../decisions/unknown-outcomes.md). The leads, their file and the tests above are deleted.
+Test: `an_outage_that_takes_no_time_on_the_timeline_expires_no_deadline`.

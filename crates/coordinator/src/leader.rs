@@ -32,7 +32,6 @@ use crate::placement::{self, CATCH_UP_MARGIN_MS, WorkerHealth};
 use crate::reconciler::{CostModel, Reconciler};
 use crate::stage_planning::{PlanRequest, PlanResult};
 use crate::state::{Command, RequestStatus, State};
-use crate::timeline_estimate::find_clock_lead_change;
 
 /// The interval of compaction commands and of failure detection.
 const MAINTENANCE_INTERVAL_MS: u64 = 100;
@@ -45,7 +44,6 @@ const MAX_PENDING_REQUESTS: usize = 2048;
 
 pub(crate) struct Leader {
     config: Config,
-    node_id: NodeId,
     clock: CutClock,
     schedule: CutSchedule,
     pacer: Pacer,
@@ -82,11 +80,10 @@ impl Leader {
     }
 
     /// Creates a leader whose timeline is at `timestamp` at `now_ms`.
-    pub(crate) fn new(config: &Config, node_id: NodeId, state: &State, timestamp: Timestamp, now_ms: u64) -> Self {
+    pub(crate) fn new(config: &Config, state: &State, now_ms: u64) -> Self {
         let mut leader = Self {
             config: config.clone(),
-            node_id,
-            clock: CutClock::new(timestamp, now_ms),
+            clock: CutClock::new(state.last_cut, now_ms),
             schedule: CutSchedule::new(to_millis(config.tick), to_millis(config.idle_tick)),
             pacer: Pacer::new(config.pace_limit.map(to_millis)),
             frontiers: FrontierMerger::default(),
@@ -237,8 +234,7 @@ impl Leader {
         self.last_cut = self.cut_builder.align_timestamp(min_timestamp, proposed);
         let time = CutTime::new(state.last_cut, self.last_cut, interval_ms, is_serving(&state.metadata));
         self.schedule.record_cut(time.timestamp, now_ms);
-        let clock_lead_ms = find_clock_lead_change(state, self.node_id, proposed, wall_clock_ms);
-        let mut command = Command { skipped_ms: time.skipped_ms, clock_lead_ms, ..Command::default() };
+        let mut command = Command { skipped_ms: time.skipped_ms, ..Command::default() };
         let mut draft = MetadataDraft::new(&state.metadata, state.last_node_id, time.timestamp);
         let min_catalog_version = state.metadata.catalog.get_last_invalidation_version();
         self.admission.start_command();

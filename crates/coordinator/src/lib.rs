@@ -6,7 +6,6 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod clock_lead_file;
 mod config;
 mod copies;
 mod ddl_admission;
@@ -34,7 +33,6 @@ mod stored;
 mod term;
 #[cfg(test)]
 mod tests;
-mod timeline_estimate;
 mod view_placement;
 mod witnesses;
 mod worker_memory;
@@ -43,7 +41,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tidemark_catalog::{Catalog, CatalogOp};
 use tidemark_client::{FeedHub, OracleClient};
 use tidemark_consensus::{
@@ -60,7 +58,6 @@ pub use stage_planning::PlanStages;
 use stage_planning::StagePlanner;
 use state::State;
 use term::LeaderTerm;
-use timeline_estimate::TimelineEstimate;
 
 /// The number of commands between two snapshots of the replicated state.
 const SNAPSHOT_INTERVAL: u64 = 6000;
@@ -88,7 +85,6 @@ struct Coordinator {
     config: Config,
     machine: ReplicatedMachine<bool>,
     state: Arc<RwLock<State>>,
-    timeline: Arc<Mutex<TimelineEstimate>>,
     network: Network,
     hub: FeedHub,
     oracle: OracleClient,
@@ -121,15 +117,12 @@ type CurrentTerm = Arc<RwLock<Option<Arc<LeaderTerm>>>>;
 /// Runs a coordinator until its Raft group fails or another process supersedes it.
 pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<()> {
     let shared = machine::SharedState::default();
-    let stored_lead_ms = clock_lead_file::read_lead_ms(&context.data_directory);
-    *shared.timeline.lock() = TimelineEstimate::new(stored_lead_ms);
     let (host, machine) = start_machine(&context, &config, shared.clone()).await?;
     let network = &context.network;
     let coordinator = Arc::new(Coordinator {
         config,
         machine,
         state: shared.state,
-        timeline: shared.timeline,
         network: network.clone(),
         hub: FeedHub::default(),
         oracle: OracleClient::start(network, &context.coordinator_addresses),
@@ -164,14 +157,12 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
     };
     let register = tidemark_runtime::spawn(register::serve_register(network.clone(), coordinator.clone(), describer));
     let group = coordinator.machine.get_group().clone();
-    let lead_writer = clock_lead_file::store_lead_changes(coordinator.clone(), context.data_directory, stored_lead_ms);
     tokio::select! {
         superseded = host.wait_until_superseded() => Err(superseded.into()),
         () = group.wait_until_closed() => {
             anyhow::bail!("the Raft group has stopped: {}", group.get_status().storage_error.unwrap_or_default())
         }
         result = register => result?,
-        result = tidemark_runtime::spawn(lead_writer) => result?,
         result = tidemark_runtime::spawn(follow_leadership(coordinator, current)) => result?,
     }
 }

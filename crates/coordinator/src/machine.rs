@@ -2,18 +2,16 @@
 
 use std::sync::Arc;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tidemark_consensus::StateMachine;
 use tidemark_repr::LogPosition;
 
 use crate::state::{Command, State, decode_named};
-use crate::timeline_estimate::TimelineEstimate;
 
 /// Applies commands to a state that the rest of the coordinator reads.
 #[derive(Clone, Default)]
 pub(crate) struct SharedState {
     pub(crate) state: Arc<RwLock<State>>,
-    pub(crate) timeline: Arc<Mutex<TimelineEstimate>>,
 }
 
 /// A replica that cannot apply a committed command must not continue with a different state.
@@ -28,10 +26,7 @@ impl StateMachine for SharedState {
     type Output = bool;
 
     fn apply_command(&mut self, position: LogPosition, command: &[u8]) -> bool {
-        let result = decode_named::<Command>(command).and_then(|command| {
-            self.timeline.lock().record_cut(command.cut.timestamp, tokio::time::Instant::now());
-            self.state.write().apply_command(&command)
-        });
+        let result = decode_named::<Command>(command).and_then(|command| self.state.write().apply_command(&command));
         exit_on_divergence(result, format_args!("apply the command at index {}", position.index))
     }
 

@@ -38,8 +38,6 @@ pub(crate) async fn serve_register(
 ) -> anyhow::Result<()> {
     coordinator.machine.wait_until_current().await?;
     let committed = coordinator.state.read().get_oracle_value();
-    let last_cut = coordinator.state.read().last_cut;
-    coordinator.timeline.lock().record_recovery(last_cut);
     tracing::info!("serving the oracle");
     let register = Arc::<Mutex<Register>>::default();
     let mut listener = network.listen(Service::Oracle);

@@ -49,9 +49,6 @@ pub(crate) struct Command {
     /// Replaces [`State::outage_sinces`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) outage_sinces: Option<BTreeMap<CollectionId, Timestamp>>,
-    /// The leader, and its new [`State::clock_lead_ms`].
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) clock_lead_ms: Option<(NodeId, u64)>,
 }
 
 /// The cuts of one log that some replica may still need.
@@ -80,12 +77,6 @@ pub(crate) enum RequestStatus<'a> {
 pub(crate) struct State {
     pub(crate) metadata: Arc<Metadata>,
     pub(crate) last_cut: Timestamp,
-    /// How far `last_cut` was ahead of its leader's wall clock.
-    #[serde(default, skip_serializing_if = "is_zero")]
-    pub(crate) clock_lead_ms: u64,
-    /// The last `clock_lead_ms` of each coordinator that has led.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub(crate) leader_clock_leads_ms: BTreeMap<NodeId, u64>,
     #[serde(default)]
     pub(crate) lineage: Lineage,
     pub(crate) skipped_time: SkippedTime,
@@ -130,10 +121,6 @@ impl State {
             self.last_node_id = self.metadata.nodes.keys().map(|id| id.0).fold(self.last_node_id, Ord::max);
         }
         self.last_cut = cut.timestamp;
-        if let Some((leader, lead_ms)) = command.clock_lead_ms {
-            self.clock_lead_ms = lead_ms;
-            self.leader_clock_leads_ms.insert(leader, lead_ms);
-        }
         self.skipped_time.record_cut(CutTime { timestamp: cut.timestamp, skipped_ms: command.skipped_ms });
         for advance in &cut.logs {
             let log = self.logs.entry(advance.log).or_default();

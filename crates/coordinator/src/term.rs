@@ -51,9 +51,7 @@ pub(crate) struct LeaderTerm {
 impl LeaderTerm {
     pub(crate) fn new(coordinator: Arc<Coordinator>, term: Term) -> Self {
         let state = coordinator.state.read();
-        let (wall_clock_ms, now) = (coordinator.read_wall_clock_ms(), tokio::time::Instant::now());
-        let timestamp = coordinator.timeline.lock().estimate_timestamp(&state, term.leader, wall_clock_ms, now);
-        let leader = Leader::new(&coordinator.config, term.leader, &state, timestamp, coordinator.get_now_ms());
+        let leader = Leader::new(&coordinator.config, &state, coordinator.get_now_ms());
         let broadcast_metadata = Mutex::new(state.metadata.clone());
         drop(state);
         let witnesses = Mutex::new(Witnesses::new(to_millis(coordinator.config.node_timeout)));

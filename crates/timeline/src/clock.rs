@@ -52,9 +52,9 @@ pub struct CutClock {
 }
 
 impl CutClock {
-    /// Starts at `timestamp`, which is at or after the last committed cut.
-    pub fn new(timestamp: Timestamp, now_ms: u64) -> Self {
-        Self { anchor: (timestamp, now_ms) }
+    /// Starts at the `last_cut` that was committed.
+    pub fn new(last_cut: Timestamp, now_ms: u64) -> Self {
+        Self { anchor: (last_cut, now_ms) }
     }
 
     /// Returns the timestamp of the cut that follows `last_cut`.

@@ -50,7 +50,7 @@ struct Harness {
 }
 
 fn create_leader(state: &State, now_ms: u64) -> Leader {
-    Leader::new(&Options::parse_from(["test"]).config, NodeId(1), state, state.last_cut, now_ms)
+    Leader::new(&Options::parse_from(["test"]).config, state, now_ms)
 }
 
 impl Harness {
