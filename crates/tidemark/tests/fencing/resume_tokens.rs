@@ -9,9 +9,12 @@ use crate::fencing::deployment::Deployment;
 /// last token, or the SQLSTATE.
 async fn fetch_changes(client: &Client, token: Option<&str>) -> Result<(Vec<i32>, String), String> {
     let up_to = query_integer(client, "SELECT mz_now()").await + 1;
-    let options = if token.is_some() { "RESUME TOKEN, RESUME AFTER = $1" } else { "RESUME TOKEN" };
+    let clauses = match token {
+        Some(_) => "(RESUME TOKEN, RESUME AFTER = $1)".into(),
+        None => format!("(RESUME TOKEN) AS OF {}", up_to - 1),
+    };
     let parameters = Vec::from_iter(token.iter().map(|token| token as _));
-    let rows = client.query(&format!("SUBSCRIBE items WITH ({options}) UP TO {up_to}"), &parameters).await;
+    let rows = client.query(&format!("SUBSCRIBE items WITH {clauses} UP TO {up_to}"), &parameters).await;
     let rows = rows.map_err(|error| error.code().unwrap().code().to_owned())?;
     let tokens = Vec::from_iter(rows.iter().map(|row| row.get::<_, Option<&str>>("mz_resume_token")));
     assert_eq!(tokens[0], token, "the first progress row has the position at which the subscription starts");
