@@ -40,3 +40,22 @@ whole timestamp, and its size after the filter is unknown without evaluating it.
 
 History on disk keeps a round trip. Two reads of it can return different batches, so a position in it means nothing, and keeping the copy while the
 consumer has no memory would bound nothing. An empty chunk that consumes the whole window expresses that wait without another message.
+
+## Measurements
+
+These are development builds (`opt-level = 1`) on four shared cores of a busy machine, one run of each build unless stated.
+
+| Case | Before | After |
+|---|---|---|
+| CPU time of one insert of 20,000 JSON rows under a view that parses them, over that of batches of 1,000. Two runs | 2.0, 1.7 | 0.96, 0.99 |
+| A read of 40 filtered views after an upsert of 150,000 rows, beside 24 sessions that scan the table. Five reads | 5.6 to 12.2 s | 0 to 0.44 s |
+| CPU time of the workers for an upsert of 500,000 rows under 450 cheap filters. Three writes | 0.92 to 1.38 s | 1.03 to 1.53 s |
+
+The first row is due to the chunks alone, and I attribute the second to the classes; no build had only one of the two. The third shows no gain, as
+those copies were below 1 MiB and were evaluated once before.
+
+## Planted bugs
+
+The simulator finds `lost-last-part` and `lost-first-chunk` in the first seed with chunks of 16 bytes. With 128 bytes, three seeds missed the first,
+because the fan-out sent nearly everything. A third bug, which repeated chunks for a stream that was ahead inside a timestamp, was not found by its one seed and
+was removed. That state needs streams that run out of credit, and the simulator's window is still 1 MiB.
