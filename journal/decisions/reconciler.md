@@ -33,6 +33,29 @@ The limits of one repartitioning per four workers and of four moves per cluster 
 A change costs the compute pool 18.5 µs for 24 input diffs, so 0.8 µs for a row of about 100 bytes: 120 bytes per µs. The source's constants began as guesses.
 For one lane of a join of two feeds, 192 MB in four ranges, they predict 1.0 s on the sources. The transfers took 0.5 to 1.3 s with about one spare core.
 
+## Measurements
+
+| Case, one run of the first version | a32ec70 | With the reconciler |
+|---|---|---|
+| Two workers of one core at 0.65 cores | No dashboard for 40 s | No split starts; the longest gap is below 0.1 s |
+| An ingest worker dies beside three with 445 to 451 of 512 MiB | The others are killed repeatedly | None is killed; the longest gap is 0.2 s |
+
+`benchmarks/load_step.py` ran alternately on six cores of a busy machine, with 3 million rows. **Its latencies compare nothing.** Another cluster used two of those cores
+at times, and control runs without any split then had a dashboard p99 of 6.2 and 8.8 s at a32ec70, and of 4.8 to 7.8 s with the reconciler. Only the counts and the CPU time hold.
+
+| Step | Build | Moves | Splits done | Ingest cores of 2 | Admitted, in thousands | Dashboard p99 in s |
+|---|---|---|---|---|---|---|
+| 48,000 to 132,000 changes/s, 60 s | a32ec70 | 15 | 5 | 1.8 | 91 | 3.3 |
+| | Reconciler | 0 | 5 | 1.5 | 108 | 3.3 |
+| 36,000 to 96,000, 45 s | a32ec70 | 15, 12, 9 | 6, 5, 6 | 1.8, 1.8, 1.7 | 94, 79, 46 | 0.6, 17; in the third run 64 % failed |
+| | Reconciler | 0, 0, 0 | 2, 5, 1 | 1.1, 1.5, 1.0 | 95, 93, 89 | 5.2, 1.2, 8.2 |
+
+The first pair ran while the machine was quieter, before the corrections below: at 132,000 changes/s, a32ec70 had a p99 of 680 ms with 1.9 ingest cores, and the reconciler
+279 ms with 1.7. Without splits that load takes 0.83 cores.
+
+Requested splits still took the ingest workers to 1.9 cores in some windows. One operation may overshoot its share, and on two cores one scan is the whole rest.
+So admission alone does not protect dashboards there: the workers must also run snapshots behind streams.
+
 ## Wrong guesses
 
 - **The automatic splits would reproduce on one machine.** Their threshold is 0.2 cores per view, so 15 of them need three cores for those views alone.
