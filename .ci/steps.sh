@@ -41,7 +41,8 @@ lint_scripts() {
 }
 
 build_tests() {
-    cargo test --workspace --locked --no-run
+    # Unlike `cargo test --no-run`, this also builds tidemark-checker.
+    cargo build --workspace --locked --all-targets
 }
 
 build_simulator() {
