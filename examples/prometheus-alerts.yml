@@ -5,6 +5,9 @@ groups:
       - alert: TimelineStalled
         expr: min(tidemark_timeline_stall_seconds) > 5
         labels: { severity: page }
+      - alert: WitnessesUnavailable
+        expr: max(tidemark_awaited_witnesses) > 0
+        labels: { severity: page }
       - alert: LogWithoutLeader
         expr: max by (log) (tidemark_log_has_leader) == 0
         for: 15s

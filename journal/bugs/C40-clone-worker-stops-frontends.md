@@ -19,3 +19,6 @@ would end it, but would let frontends serve a rolled-back catalog for 2 s longer
 **Cost.** One field of a message.
 
 **Test.** `a_worker_of_a_clone_does_not_stop_the_frontends_of_the_original` in `fencing`.
+
+**Narrowed later.** With a [witness quorum](../decisions/witness-quorum.md), frontends no longer depend on a prompt report, so the leader waits until the
+registered process has reported or timed out. While that process is down, the report still counts: it may be the only evidence of a rollback of most machines.

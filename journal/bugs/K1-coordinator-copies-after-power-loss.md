@@ -28,3 +28,6 @@ writes of the other: a tester measured 430 instead of 15 ms at a round trip of 4
 
 **Tests.** `a_coordinator_copy_from_just_before_a_power_loss_is_refused`, which observes the fsyncs through a preloaded library, and
 `coordinator/src/tests/witnesses.rs`. The tester's script reverts `lineage.last` although it was fsynced, so no fix can pass it.
+
+**Closed later.** The timeout and the gate for frontends are gone: nothing is published without a majority of the witnesses, and only the leader recovers a
+register. [The decision](../decisions/witness-quorum.md) has the proof and the cost, and `fencing/witnesses.rs` the tests.

@@ -21,3 +21,6 @@ could start either, and three tests of clones and upgrades hung. It would also h
 **Cost.** After an election with more than half of the witnesses down, no frontend starts until they return.
 
 **Tests.** `a_forced_rejoin_on_an_old_disk_serves_nothing`, `no_timeout_ends_the_wait_of_an_unconfirmed_leader`.
+
+**Closed later.** The timeout and the gate for frontends are gone: nothing is published without a majority of the witnesses, and only the leader recovers a
+register. [The decision](../decisions/witness-quorum.md) has the proof and the cost, and `fencing/witnesses.rs` the tests.

@@ -30,6 +30,7 @@ mod reservations;
 mod restore;
 mod row_order;
 mod stage_limits;
+mod witness_set;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -10,6 +10,7 @@ use tidemark_timeline::Lane;
 
 pub use crate::copies::{CopyDescriptor, CopyRoutes, ServingRange, ServingRanges};
 pub use crate::layout::{Generation, Layout, LayoutChange};
+pub use crate::witness_set::WitnessSet;
 use crate::{Catalog, CatalogOp};
 
 /// The job of a node.
@@ -187,6 +188,9 @@ pub struct Metadata {
     /// The highest generation that a view or a copy has had.
     #[serde(default)]
     pub last_generation: u32,
+    /// The nodes of which a majority stores a cut before its publication.
+    #[serde(default)]
+    pub witnesses: Arc<WitnessSet>,
 }
 
 /// One change to the [`Metadata`].
@@ -210,6 +214,8 @@ pub enum MetadataChange {
     SetServingRanges(ServingRanges),
     /// Changes the generations of a view.
     ChangeLayout(CollectionId, LayoutChange),
+    /// Begins or ends a change of the witnesses.
+    SetWitnesses(WitnessSet),
 }
 
 /// The changes that lead from the previous metadata version to `version`.
@@ -247,6 +253,7 @@ impl Metadata {
                 Arc::make_mut(&mut self.copies).remove(collection);
             }
             MetadataChange::SetServingRanges(ranges) => self.serving_ranges = Arc::new(ranges.clone()),
+            MetadataChange::SetWitnesses(set) => self.witnesses = Arc::new(set.clone()),
             MetadataChange::SetLog(log, descriptor) => {
                 Arc::make_mut(&mut self.logs).insert(*log, descriptor.clone());
             }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, Role};
 use tidemark_catalog::{CatalogDependencies, ItemKind};
 use tidemark_protocol::control::{
-    ClusterDescription, CommitDecision, FeedEvent, NodeDescription, NodeReport, Report, RequestId,
+    ClusterDescription, CommitDecision, FeedEvent, NodeDescription, NodeReport, Report, RequestId, WitnessReport,
 };
 use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
 use tidemark_timeline::{
@@ -32,6 +32,7 @@ use crate::placement::{self, CATCH_UP_MARGIN_MS, WorkerHealth};
 use crate::reconciler::{CostModel, Reconciler};
 use crate::stage_planning::{PlanRequest, PlanResult};
 use crate::state::{Command, RequestStatus, State};
+use crate::witnesses::Witnesses;
 
 /// The interval of compaction commands and of failure detection.
 const MAINTENANCE_INTERVAL_MS: u64 = 100;
@@ -50,6 +51,7 @@ pub(crate) struct Leader {
     frontiers: FrontierMerger,
     cut_builder: CutBuilder<CatalogDependencies>,
     monitor: NodeMonitor,
+    witnesses: Witnesses,
     log_leaders: LogLeaders,
     history: HistoryPolicy,
     copies: CopyPolicy,
@@ -89,6 +91,7 @@ impl Leader {
             frontiers: FrontierMerger::default(),
             cut_builder: CutBuilder::new(state.logs.iter().filter_map(|(id, log)| Some((*id, log.position?)))),
             monitor: NodeMonitor::default(),
+            witnesses: Witnesses::new(to_millis(config.node_timeout)),
             log_leaders: LogLeaders::default(),
             history: HistoryPolicy::new(config, state, 0),
             copies: CopyPolicy::new(&state.metadata),
@@ -170,6 +173,15 @@ impl Leader {
         }
     }
 
+    pub(crate) fn record_witness_report(&mut self, report: &WitnessReport) {
+        self.witnesses.record_report(report, self.active_ms);
+    }
+
+    /// Lists the witnesses for which publications have stalled.
+    pub(crate) fn list_awaited_witnesses(&self) -> Vec<String> {
+        self.witnesses.list_awaited_names(self.active_ms)
+    }
+
     pub(crate) fn submit_request(&mut self, request_id: RequestId, request: ChangeRequest, now_ms: u64) {
         // Two registrations of one node in one cut would get the same incarnation. The earlier process has usually
         // ended; if not, it repeats its request.
@@ -232,7 +244,8 @@ impl Leader {
         let min_timestamp = proposed.saturating_sub(interval_ms + stall_timeout_ms);
         let min_timestamp = min_timestamp.max(get_cut_upper(state.last_cut)).max(self.config.min_timestamp);
         self.last_cut = self.cut_builder.align_timestamp(min_timestamp, proposed);
-        let time = CutTime::new(state.last_cut, self.last_cut, interval_ms, is_serving(&state.metadata));
+        let is_serving = is_serving(&state.metadata) && !self.witnesses.is_stalled(self.active_ms);
+        let time = CutTime::new(state.last_cut, self.last_cut, interval_ms, is_serving);
         self.schedule.record_cut(time.timestamp, now_ms);
         let mut command = Command { skipped_ms: time.skipped_ms, ..Command::default() };
         let mut draft = MetadataDraft::new(&state.metadata, state.last_node_id, time.timestamp);
@@ -264,7 +277,9 @@ impl Leader {
                 let admission = admission.and_then(|()| {
                     crate::drains::check_successors(&request, draft.get_metadata(), state, &self.monitor)
                 });
-                command.results.push((request_id.nonce, admission.and_then(|()| draft.handle_request(request))));
+                let reset_witnesses = |metadata: &Metadata| self.witnesses.reset_set(metadata, self.active_ms);
+                let result = admission.and_then(|()| draft.handle_request(request, reset_witnesses));
+                command.results.push((request_id.nonce, result));
             }
         }
         draft.push_changes(mark_logs_initialized(&state.metadata, &logs));
@@ -272,6 +287,7 @@ impl Leader {
             self.next_maintenance_ms = now_ms + MAINTENANCE_INTERVAL_MS;
             let timeout_ms = to_millis(self.config.node_timeout);
             draft.push_changes(self.monitor.update_statuses(draft.get_metadata(), timeout_ms, self.active_ms));
+            draft.push_changes(self.witnesses.review_set(draft.get_metadata(), self.active_ms));
             self.monitor.remove_former_replicas(&state.metadata);
             self.exclude_awaited_members(&state.metadata, &mut draft);
             draft.push_changes(self.log_leaders.record_sample(&Observations {
@@ -357,6 +373,7 @@ impl Leader {
         if command.update.is_some() {
             self.track_nodes(&state.metadata);
         }
+        self.witnesses.record_cut(&command.cut, &state.metadata, self.active_ms);
         let (median_upper, interval_ms) = (self.frontiers.get_median_upper(), self.schedule.get_interval_ms());
         self.pacer.record_cut(command.cut.get_oracle_value(), median_upper, interval_ms, now_ms);
         let pace = self.classify_workers(now_ms);
@@ -376,10 +393,11 @@ impl Leader {
         self.schedule.set_timing(worker_count, round_trip_us);
     }
 
-    /// Returns the latest cut that pacing allows to be published now.
-    pub(crate) fn release_cuts(&mut self, now_ms: u64) -> Option<OracleValue> {
-        self.pacer.get_deadline_ms()?;
-        self.pacer.release_cuts(self.frontiers.get_paced_upper(), now_ms)
+    /// Returns the latest cut that pacing and the witnesses allow to be published now.
+    pub(crate) fn release_cuts(&mut self, now_ms: u64) -> OracleValue {
+        let deadline_ms = self.pacer.get_deadline_ms();
+        let paced = deadline_ms.and_then(|_| self.pacer.release_cuts(self.frontiers.get_paced_upper(), now_ms));
+        self.witnesses.release_cuts(paced)
     }
 
     pub(crate) fn get_release_deadline_ms(&self) -> Option<u64> {
@@ -433,7 +451,15 @@ impl Leader {
         let holds = self.history.describe_holds(state, self.published, &self.summary, &self.monitor);
         let (published, operations) =
             (self.published.get_timestamp(), self.reconciler.describe_operations(self.active_ms));
-        ClusterDescription { leader, term, published, nodes: nodes.collect(), holds, operations }
+        ClusterDescription {
+            leader,
+            term,
+            published,
+            nodes: nodes.collect(),
+            holds,
+            operations,
+            awaited_witnesses: self.list_awaited_witnesses(),
+        }
     }
 }
 

@@ -34,6 +34,7 @@ mod term;
 #[cfg(test)]
 mod tests;
 mod view_placement;
+mod witness_placement;
 mod witnesses;
 mod worker_memory;
 

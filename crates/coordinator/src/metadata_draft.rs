@@ -25,6 +25,7 @@ pub(crate) enum ChangeRequest {
     Drain(String),
     DiscardHistory(String),
     RecordLostCut { name: String, seen: Timestamp },
+    ResetWitnesses,
 }
 
 /// The next metadata version, and the changes that lead to it.
@@ -67,10 +68,15 @@ impl MetadataDraft {
         if dependencies.operations.is_empty() {
             return Ok(());
         }
-        self.handle_request(ChangeRequest::ExecuteDdl(dependencies.operations.clone()))
+        self.try_push_change(MetadataChange::Catalog(dependencies.operations.clone()))
     }
 
-    pub(crate) fn handle_request(&mut self, request: ChangeRequest) -> SqlResult<()> {
+    /// Adds the changes of `request`. `reset_witnesses` builds the one that depends on the nodes' reports.
+    pub(crate) fn handle_request(
+        &mut self,
+        request: ChangeRequest,
+        reset_witnesses: impl FnOnce(&Metadata) -> SqlResult<MetadataChange>,
+    ) -> SqlResult<()> {
         match request {
             ChangeRequest::Register(registration) => self.register_node(registration),
             ChangeRequest::ExecuteDdl(operations) => self.try_push_change(MetadataChange::Catalog(operations)),
@@ -82,6 +88,7 @@ impl MetadataDraft {
             ChangeRequest::DiscardHistory(name) => {
                 discard_history(&self.metadata, self.require_node(&name)?).map(|changes| self.push_changes(changes))
             }
+            ChangeRequest::ResetWitnesses => self.try_push_change(reset_witnesses(&self.metadata)?),
             ChangeRequest::Drain(name) => {
                 let node = self.require_node(&name)?;
                 if node.role == Role::Coordinator {

@@ -1,11 +1,15 @@
 //! This coordinator's register of the timestamp oracle.
+//!
+//! A restarted register answers only after the leader of this coordinator's last epoch has released a cut that covers all
+//! cuts committed before the restart. The witnesses have then checked this history. A frontend's value proves nothing:
+//! the frontend and the coordinators' directories can both lack the same later cuts.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_consensus::Incarnations;
-use tidemark_protocol::oracle::{OracleMessage, OracleReply};
-use tidemark_repr::NodeId;
+use tidemark_protocol::oracle::{OracleMessage, OracleReply, OracleRequest};
+use tidemark_repr::{NodeId, planted};
 use tidemark_runtime::{Connection, Network, Service};
 use tidemark_timeline::{OracleValue, Register, RegisterDescription};
 use tokio::sync::watch;
@@ -42,22 +46,25 @@ pub(crate) async fn serve_register(
     let register = Arc::<Mutex<Register>>::default();
     let mut listener = network.listen(Service::Oracle);
     while let Some(connection) = listener.accept().await {
-        tidemark_runtime::spawn(serve_connection(connection, register.clone(), committed, describer.clone()));
+        let (coordinator, register) = (coordinator.clone(), register.clone());
+        tidemark_runtime::spawn(serve_connection(connection, coordinator, register, committed, describer.clone()));
     }
     Ok(())
 }
 
 async fn serve_connection(
-    (sender, mut receiver): Connection<OracleReply, OracleMessage>,
+    (sender, mut receiver): Connection<OracleReply, OracleRequest>,
+    coordinator: Arc<Coordinator>,
     register: Arc<Mutex<Register>>,
     committed: OracleValue,
     mut describer: Describer,
 ) {
     describer.incarnations.mark_changed();
-    while let Ok(OracleMessage { round, value }) = receiver.receive().await {
+    while let Ok((OracleMessage { round, value }, epoch)) = receiver.receive().await {
+        let is_released =
+            || value >= committed && epoch.is_some() && epoch == coordinator.state.read().lineage.get_epoch();
         let mut register = register.lock();
-        // `committed` may still wait for its witnesses, and a request carries only what a leader has released.
-        if value >= committed {
+        if register.is_recovering() && (is_released() || planted::is_active("frontend-recovers-register")) {
             register.recover(committed);
         }
         if let Some(value) = register.advance(value) {

@@ -5,25 +5,23 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_catalog::CatalogOp;
-use tidemark_catalog::metadata::{Metadata, Role};
+use tidemark_catalog::metadata::{Metadata, NodeStatus};
 use tidemark_consensus::Term;
 use tidemark_protocol::control::{
     CommitDecision, ControlRequest, ControlResponse, FeedEvent, FeedMessage, NodeReport, RequestId, WitnessReport,
 };
 use tidemark_protocol::node::NodeHealth;
 use tidemark_repr::{NodeId, SqlError, SqlState, Timestamp};
-use tidemark_runtime::timing::WARNING_INTERVAL;
+use tidemark_runtime::timing::{MAINTENANCE_INTERVAL, WARNING_INTERVAL};
 use tidemark_runtime::{RpcClient, Service};
 use tidemark_timeline::{OracleValue, get_closed_timestamp};
 use tokio::sync::{Notify, watch};
 
 use crate::Coordinator;
-use crate::config::to_millis;
 use crate::leader::Leader;
 use crate::metadata_draft::ChangeRequest;
 use crate::stage_planning::{PlanRequest, list_ddl_requests};
 use crate::state::{Command, RequestStatus};
-use crate::witnesses::Witnesses;
 
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// DDL waits this long for the stages of its views, which usually take a millisecond. Later ones are a second generation.
@@ -36,8 +34,6 @@ pub(crate) struct LeaderTerm {
     term: Term,
     /// Locked before the replicated state, where both are needed.
     leader: Mutex<Leader>,
-    /// Locked last.
-    witnesses: Mutex<Witnesses>,
     /// The metadata that was broadcast last, which can trail the replicated state by one command.
     broadcast_metadata: Mutex<Arc<Metadata>>,
     has_earlier_cut_deadline: Notify,
@@ -54,12 +50,10 @@ impl LeaderTerm {
         let leader = Leader::new(&coordinator.config, &state, coordinator.get_now_ms());
         let broadcast_metadata = Mutex::new(state.metadata.clone());
         drop(state);
-        let witnesses = Mutex::new(Witnesses::new(to_millis(coordinator.config.node_timeout)));
         Self {
             coordinator,
             term,
             leader: Mutex::new(leader),
-            witnesses,
             broadcast_metadata,
             has_earlier_cut_deadline: Notify::new(),
             has_pending_cut: Notify::new(),
@@ -81,6 +75,7 @@ impl LeaderTerm {
             result = self.publish_cuts() => result,
             result = self.resign_when_isolated() => result,
             result = self.warn_of_awaited_witnesses() => result,
+            result = self.repeat_stalled_publication() => result,
             result = self.plan_requested_views() => result,
         }
     }
@@ -99,30 +94,39 @@ impl LeaderTerm {
         if leader.get_cut_deadline_ms() < cut_deadline_ms {
             self.has_earlier_cut_deadline.notify_one();
         }
-        let value = self.witnesses.lock().release_cuts(leader.release_cuts(now_ms), now_ms);
+        let value = leader.release_cuts(now_ms);
         if value > *self.released.borrow() {
-            self.coordinator.oracle.raise_requests(value);
+            self.coordinator.oracle.raise_requests(value, self.get_epoch());
             self.released.send_replace(value);
         }
     }
 
     pub(crate) fn record_witness_report(&self, report: &WitnessReport) {
         if report.epoch == self.get_epoch() {
-            self.update_leader(|_, now_ms| self.witnesses.lock().record_report(report, now_ms));
+            self.update_leader(|leader, _| leader.record_witness_report(report));
         }
     }
 
     async fn warn_of_awaited_witnesses(&self) -> anyhow::Result<()> {
         loop {
             tokio::time::sleep(WARNING_INTERVAL).await;
-            let workers = self.witnesses.lock().list_awaited_names();
-            if !workers.is_empty() {
+            let witnesses = self.leader.lock().list_awaited_witnesses();
+            if !witnesses.is_empty() {
                 tracing::warn!(
-                    ?workers,
-                    "no frontend starts until half of the ingest workers with logs have checked the coordinators' cuts; \
-                     start these workers, with empty disks if theirs are lost"
+                    ?witnesses,
+                    "nothing is published until a majority of the witnesses has stored the cuts; start these nodes, or \
+                     run `tidemark reset-witnesses` if their disks are lost"
                 );
             }
+        }
+    }
+
+    /// Repeats this term's last publication during a stall. Starting nodes and witnesses with empty disks wait for one.
+    async fn repeat_stalled_publication(&self) -> anyhow::Result<()> {
+        loop {
+            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+            let is_stalled = !self.leader.lock().list_awaited_witnesses().is_empty();
+            self.released.send_if_modified(|released| is_stalled && released.timestamp > 0);
         }
     }
 
@@ -182,7 +186,6 @@ impl LeaderTerm {
                 if is_deposed {
                     return;
                 }
-                self.witnesses.lock().record_cut(&command.cut, &state.metadata, now_ms);
                 let mut events = leader.record_commit(command, &state, now_ms);
                 if is_first_cut {
                     events.insert(0, FeedEvent::Lineage(Arc::new(state.lineage.clone())));
@@ -293,10 +296,6 @@ impl LeaderTerm {
         let state = &self.coordinator.state;
         match request {
             ControlRequest::Register { request_id, registration } => {
-                // A command such as `backup` is a draining frontend, and must work with the last surviving worker.
-                if registration.role == Role::Frontend && !registration.is_draining {
-                    self.wait_for_response(|_| self.witnesses.lock().is_confirmed().then_some(())).await?;
-                }
                 self.change_metadata(request_id, ChangeRequest::Register(registration)).await
             }
             ControlRequest::ExecuteDdl { request_id, operations } => {
@@ -309,6 +308,9 @@ impl LeaderTerm {
             ControlRequest::Drain { request_id, name } => {
                 self.change_metadata(request_id, ChangeRequest::Drain(name)).await
             }
+            ControlRequest::ResetWitnesses(request_id) => {
+                self.change_metadata(request_id, ChangeRequest::ResetWitnesses).await
+            }
             ControlRequest::AdvanceTimeline(timestamp) => self.advance_timeline(timestamp).await,
             ControlRequest::ProbeAddress(address) => {
                 let client = RpcClient::<(), NodeHealth>::new(&self.coordinator.network, &address, Service::Health);
@@ -317,8 +319,7 @@ impl LeaderTerm {
             }
             ControlRequest::ReportLostCut { request_id, name, seen, is_registered } => {
                 // If the registered process accepts this history, the sender has another directory, such as a clone's.
-                let node = state.read().metadata.find_node(&name).cloned();
-                if !is_registered && node.is_some_and(|node| self.leader.lock().get_monitor().is_following(&node)) {
+                if !is_registered && self.wait_until_following_or_down(&name).await? {
                     let message = format!("a second process of \"{name}\" has seen the cut {seen} of another history");
                     tracing::warn!("{message}");
                     return Some(ControlResponse::Changed(Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message))));
@@ -341,6 +342,18 @@ impl LeaderTerm {
         }
     }
 
+    /// Returns whether the registered process of `name` follows this leader, once it has reported or timed out.
+    async fn wait_until_following_or_down(&self, name: &str) -> Option<bool> {
+        self.wait_for_response(|_| {
+            let metadata = self.coordinator.state.read().metadata.clone();
+            match metadata.find_node(name).filter(|node| node.status == NodeStatus::Up) {
+                Some(node) => self.leader.lock().get_monitor().is_following(node).then_some(true),
+                None => Some(false),
+            }
+        })
+        .await
+    }
+
     async fn change_metadata(&self, request_id: RequestId, request: ChangeRequest) -> Option<ControlResponse> {
         {
             let state = self.coordinator.state.read();
@@ -348,8 +361,11 @@ impl LeaderTerm {
                 return Some(ControlResponse::Expired { last_cut: state.last_cut, is_forgotten: true });
             }
         }
-        // The publication would wait for the very worker that refuses this leader.
-        let needs_publication = !matches!(request, ChangeRequest::RecordLostCut { .. });
+        // These requests come from or repair the witnesses for which a publication may be waiting.
+        let needs_publication = !matches!(
+            request,
+            ChangeRequest::Register(_) | ChangeRequest::RecordLostCut { .. } | ChangeRequest::ResetWitnesses
+        );
         self.update_leader(|leader, now_ms| leader.submit_request(request_id, request, now_ms));
         self.wait_for_response(|published| {
             let state = self.coordinator.state.read();

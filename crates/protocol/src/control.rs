@@ -86,18 +86,18 @@ pub enum FeedRequest {
     Unsubscribe,
     /// Reports of the sender, and of the nodes that it relays.
     Reports(Vec<NodeReport>),
-    /// An ingest worker's evidence. It goes to the leader directly, also before the worker has registered.
+    /// The report of a witness or an ingest worker. It goes to the leader directly, also before the node has registered.
     Witness(WitnessReport),
 }
 
-/// States that an ingest worker has accepted a leader's lineage, and how much of it the worker's disk proves.
+/// States that a node follows a leader, and how much of that leader's lineage the node's disk proves.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WitnessReport {
-    /// The worker's name.
+    /// The node's name.
     pub name: String,
     /// The epoch of that leader.
     pub epoch: u64,
-    /// The last cut that this process has fsynced, or zero.
+    /// The last cut of `epoch` that this process has fsynced, or zero.
     pub stored_cut: Timestamp,
 }
 
@@ -257,6 +257,8 @@ pub enum ControlRequest {
         /// The node's name.
         name: String,
     },
+    /// Replaces the witnesses without a majority of them.
+    ResetWitnesses(RequestId),
 }
 
 /// The answer to a [`ControlRequest`].
@@ -300,6 +302,8 @@ pub struct ClusterDescription {
     pub holds: Vec<HoldDescription>,
     /// The running operations, and then the waiting ones.
     pub operations: Vec<OperationDescription>,
+    /// While publications have stalled for lack of a majority of the witnesses, those that have not stored the next cut.
+    pub awaited_witnesses: Vec<String>,
 }
 
 /// The last reports of one node.

@@ -12,5 +12,8 @@ pub struct OracleMessage {
     pub value: OracleValue,
 }
 
+/// A request to a register. A coordinator adds the last epoch in which it has released a cut.
+pub type OracleRequest = (OracleMessage, Option<u64>);
+
 /// A register's reply. The description is omitted while it stays the same.
 pub type OracleReply = (OracleMessage, Option<RegisterDescription>);

@@ -34,10 +34,23 @@ const STREAM_BUGS: [PlantedBug; 3] = [
     PlantedBug { name: "start-before-snapshot", faults: &[(Kill, ReplicatedCompute); 3] },
 ];
 
+/// Each of these removes one rule of the witnesses.
+const WITNESS_BUGS: [PlantedBug; 4] = [
+    PlantedBug { name: "witness-timeout", faults: &[(RollbackWithoutWitnesses, CoordinatorLeader)] },
+    PlantedBug { name: "single-witness-quorum", faults: &[(RollbackWithoutWitnesses, CoordinatorLeader)] },
+    PlantedBug { name: "empty-witness-votes", faults: &[(RollbackWithEmptyWitness, CoordinatorLeader)] },
+    PlantedBug { name: "frontend-recovers-register", faults: &[(RollbackWithPausedFrontend, CoordinatorLeader); 3] },
+];
+
 pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
     let shorten_schedule =
         |bug: PlantedBug| PlantedBug { faults: bug.faults.get(..MAX_STEP_COUNT).unwrap_or(bug.faults), ..bug };
-    PLANTED_BUGS.into_iter().chain(DISABLED_FIXES.iter().copied()).chain(STREAM_BUGS).map(shorten_schedule)
+    PLANTED_BUGS
+        .into_iter()
+        .chain(DISABLED_FIXES.iter().copied())
+        .chain(STREAM_BUGS)
+        .chain(WITNESS_BUGS)
+        .map(shorten_schedule)
 }
 
 pub fn parse_bug(name: &str) -> Result<PlantedBug, String> {

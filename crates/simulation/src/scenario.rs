@@ -63,7 +63,7 @@ fn build_stalls((probability, max_ms): (f64, u64)) -> Stalls {
 fn needs_disk_space(fault: &Fault, seed: u64) -> bool {
     use FaultKind::*;
     match fault.kind {
-        Replacement | Restore | Fork => true,
+        Replacement | WitnessReplacement | Restore | Fork => true,
         // An ingest worker is ready only with its archives. Even seeds check the rest of its readiness.
         CorruptLog | CorruptCheckpoint | DuplicateProcess | DuplicateOfPausedProcess | ForeignDirectory => {
             fault.target == Target::Ingest && !seed.is_multiple_of(2)

@@ -97,6 +97,10 @@ impl TargetOptions {
             is_draining: true,
         };
         let control = start_control(&network, &coordinator_addresses, Some(registration)).await?;
+        // A new process has no catalog of an earlier cut, so it could read nothing before the next publication.
+        if let Some(message) = crate::witnesses::describe_wait(&control.describe_cluster().await?) {
+            anyhow::bail!("no read timestamp is being published. {message}");
+        }
         let data_directory = self.data_dir.clone();
         Ok(NodeContext { name: name.into(), data_directory, deployment_id, deployment_identity, network, control })
     }
@@ -111,7 +115,7 @@ async fn start_control(
     let start = async {
         let config = ControlConfig { coordinator_addresses: addresses.into(), registration };
         let control = ControlClient::start(network, config).await?;
-        control.wait_until_published(1).await;
+        control.wait_for_current_metadata().await;
         let mut lineage = control.watch_lineage();
         let epochs = lineage.wait_for(|lineage| lineage.get_epoch().is_some()).await?.list_epochs();
         // The task may first run after the tool has dialed a worker.

@@ -30,7 +30,7 @@ pub struct DrainOptions {
     target: TargetOptions,
 }
 
-/// Marks the node as draining and waits until it holds no replica.
+/// Marks the node as draining and waits until it holds no replica and is no witness.
 pub async fn drain_node(
     DrainOptions { node: name, timeout, discard_history, target }: DrainOptions,
 ) -> anyhow::Result<()> {
@@ -40,9 +40,11 @@ pub async fn drain_node(
         |metadata: &Metadata| metadata.find_node(&name).map_or(0, |node| metadata.count_replicas(node.id));
     println!("draining {name}: {} replicas to move", count_replicas(&control.get_metadata()));
     let mut metadata = control.watch_metadata();
+    let is_empty =
+        metadata.wait_for(|metadata| count_replicas(metadata) == 0 && !metadata.witnesses.contains_node(&name));
     let mut refusal = None;
     let result = tokio::select! {
-        result = tokio::time::timeout(timeout, metadata.wait_for(|metadata| count_replicas(metadata) == 0)) => result,
+        result = tokio::time::timeout(timeout, is_empty) => result,
         never = request_discards(&control, &name, &mut refusal), if discard_history => match never {},
     };
     result.with_context(|| {
@@ -66,6 +68,7 @@ async fn request_discards(control: &ControlClient, name: &str, refusal: &mut Opt
 /// Returns why the node `name` still has replicas.
 fn describe_wait(metadata: &Metadata, summary: &FrontierSummary, name: &str) -> String {
     let reason = metadata.find_node(name).and_then(|node| match node.role {
+        _ if metadata.count_replicas(node.id) == 0 => Some("it is still a witness; see `tidemark status`".into()),
         Role::Ingest => describe_log_wait(metadata, node.id),
         _ => describe_view_wait(metadata, summary, node.id),
     });

@@ -25,6 +25,7 @@ mod status;
 mod terminal;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the simulator does not run it")]
 mod up;
+mod witnesses;
 
 use clap::Parser;
 pub use executable::build_own_command;
@@ -55,6 +56,9 @@ enum Command {
     /// Let restarted log replicas continue without a lost ingest worker. If their disks are not
     /// current, acknowledged writes can be lost.
     ForceRejoin(logs::ForceRejoinOptions),
+    /// Resume after the loss of most witnesses' disks. If the coordinators' directories are not
+    /// current, acknowledged changes can be lost.
+    ResetWitnesses(deployment::TargetOptions),
     /// Copy the catalog and all tables at one timestamp to a directory.
     Backup(backup::BackupOptions),
     /// Load a backup into a running, empty deployment.
@@ -82,6 +86,7 @@ pub fn run_command(arguments: impl IntoIterator<Item = std::ffi::OsString>) -> a
         Command::Drain(options) => run_async(drain::drain_node(options)),
         Command::Logs(target) => run_async(logs::print_logs(target)),
         Command::ForceRejoin(options) => run_async(logs::force_rejoin(options)),
+        Command::ResetWitnesses(target) => run_async(witnesses::reset_witnesses(target)),
         Command::Backup(options) => run_async(backup::create_backup(options)),
         Command::Restore(options) => run_async(backup::restore_backup(options)),
         Command::Certificates(options) => certificates::create_certificates(&options),

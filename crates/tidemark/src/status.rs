@@ -7,16 +7,18 @@ use tidemark_protocol::operation::{OperationDescription, Subject};
 
 use crate::deployment::TargetOptions;
 use crate::lag;
+use crate::witnesses::{describe_wait, format_names};
 
 /// The number of lagging views, of operations and of holds that are listed.
 const MAX_LISTED_ROWS: usize = 10;
 
-/// Prints the nodes, the lagging views, the operations and the oldest holds.
+/// Prints the witnesses, the nodes, the lagging views, the operations and the oldest holds.
 pub async fn print_status(target: TargetOptions) -> anyhow::Result<()> {
     let (_, control) = target.connect().await?;
     let description = control.describe_cluster().await?;
     let metadata = control.get_metadata();
     println!("Read timestamp {}, {} materialized views", description.published, metadata.layouts.len());
+    print_witnesses(&metadata, &description);
     let node_header = ["name", "role", "cluster", "status", "address", "replicas", "memory", "leads"];
     print_table("Nodes", &node_header, list_nodes(&metadata, &description));
 
@@ -48,6 +50,14 @@ pub async fn print_status(target: TargetOptions) -> anyhow::Result<()> {
         print_oldest(title, &["owner", "kind", "age"], holds.collect());
     }
     Ok(())
+}
+
+fn print_witnesses(Metadata { witnesses, .. }: &Metadata, description: &ClusterDescription) {
+    let change = witnesses.previous.as_ref().map(|previous| format!(" (changing from {})", format_names(previous)));
+    println!("Witnesses: {}{}", format_names(&witnesses.members), change.unwrap_or_default());
+    if let Some(message) = describe_wait(description) {
+        println!("{message}");
+    }
 }
 
 fn list_nodes(metadata: &Metadata, description: &ClusterDescription) -> Vec<Vec<String>> {

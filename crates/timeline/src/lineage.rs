@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{Timestamp, planted};
 
-/// Every node receives the list after each election. One that misses more elections than this trusts the leader.
+/// Every node receives the list after each election. One that misses more [cannot check](Lineage::can_check) the leader.
 const MAX_EPOCHS: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +116,18 @@ impl Lineage {
     /// Returns the epoch that was the last one when there were `epoch_count`.
     fn find_epoch(&self, epoch_count: usize) -> Option<Epoch> {
         self.epochs.get(epoch_count.checked_sub(self.discarded_count + 1)?).copied()
+    }
+
+    /// Returns whether `offered` still lists the position of this lineage's last epoch, so that adopting it proves that it
+    /// includes the cuts seen here. An empty lineage proves nothing.
+    pub fn can_check(&self, offered: &Self) -> bool {
+        offered.find_epoch(self.count_epochs()).is_some()
+    }
+
+    /// Returns whether `timestamp` lies between the first and the last known cut of the last epoch.
+    pub fn is_in_last_epoch(&self, timestamp: Timestamp) -> bool {
+        let range = self.epochs.back().and_then(|epoch| Some(epoch.first_cut?..=epoch.last_cut));
+        range.is_some_and(|range| range.contains(&timestamp))
     }
 
     /// Makes `id` the last epoch, unless it is already.
@@ -245,11 +257,14 @@ mod tests {
     }
 
     #[test]
-    fn lineages_without_a_common_epoch_are_ordered_by_length() {
+    fn lineages_without_a_common_epoch_are_ordered_by_length_and_prove_nothing() {
         let mut short = Lineage::default();
         short.enter_epoch(0);
         let mut long = short.clone();
-        (1..=MAX_EPOCHS as u64).for_each(|id| long.enter_epoch(id));
+        (1..MAX_EPOCHS as u64).for_each(|id| long.enter_epoch(id));
+        assert!(short.can_check(&long) && !Lineage::default().can_check(&short));
+        long.enter_epoch(MAX_EPOCHS as u64);
+        assert!(!short.can_check(&long));
         assert_eq!(long.epochs.len(), MAX_EPOCHS);
         assert_eq!([long.adopt_lineage(&short), short.adopt_lineage(&long)], [Ok(false), Ok(true)]);
         assert_eq!(short, long);

@@ -44,6 +44,11 @@ impl PublishedTimestamp {
 pub struct Register(Option<OracleValue>);
 
 impl Register {
+    /// Returns whether the register is still silent.
+    pub fn is_recovering(&self) -> bool {
+        self.0.is_none()
+    }
+
     /// Ends recovery. `committed` must name a cut that is at least as late as every cut that was
     /// committed when this register was created.
     pub fn recover(&mut self, committed: OracleValue) {

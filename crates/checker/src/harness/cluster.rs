@@ -97,6 +97,11 @@ impl Cluster {
         Self::start(&self.options, directory, self.topology).await
     }
 
+    /// Starts another deployment with the same flags, in `directory`.
+    pub async fn start_deployment_with_topology(&self, directory: &Path, topology: Topology) -> anyhow::Result<Self> {
+        Self::start(&self.options, directory, topology).await
+    }
+
     pub fn list_nodes(&self) -> Range<usize> {
         0..self.processes.len()
     }

@@ -123,6 +123,15 @@ pub enum FaultKind {
     RestartWithoutPeer,
     /// The same with an older disk, after the two have committed entries that no cut names.
     RollbackWithoutPeer,
+    /// Each ingest worker in turn is down for longer than the node timeout, and returns with an empty disk.
+    WitnessReplacement,
+    /// In a second deployment, DDL runs while most witnesses are down. If it is acknowledged, they return with coordinators
+    /// on copies from before it, which must serve nothing.
+    RollbackWithoutWitnesses,
+    /// The same with a minority, which returns together with a witness on an empty disk.
+    RollbackWithEmptyWitness,
+    /// The same without any witness, but with a frontend that has been paused since the copies.
+    RollbackWithPausedFrontend,
     /// The other serving workers are killed, and restarted once the node has all key ranges.
     KillOtherServingWorkers,
     /// All serving workers are killed, and restarted once every session has succeeded without them.
@@ -255,6 +264,11 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[QuorumPartition, QuorumLoss], &[Target::CoordinatorLeader]);
     add_types(&[QuorumLoss], &[Target::CoordinatorFollower]);
     add_types(&[RestartWithoutPeer, RollbackWithoutPeer], &[Target::Ingest]);
+    add_types(&[WitnessReplacement], &[Target::Ingest]);
+    add_types(
+        &[RollbackWithoutWitnesses, RollbackWithEmptyWitness, RollbackWithPausedFrontend],
+        &[Target::CoordinatorLeader],
+    );
     add_types(&[DelayedFeed], &[Target::Frontend]);
     add_types(&[KillOtherServingWorkers, KillAllServingWorkers], &[Target::Serving]);
     types

@@ -214,6 +214,12 @@ impl ControlClient {
         self.get_feed().cuts.subscribe()
     }
 
+    /// Waits for the next cut, and returns the metadata then. A deposed leader can send old metadata, but commits no cut.
+    pub async fn wait_for_current_metadata(&self) -> Arc<Metadata> {
+        self.subscribe_cuts().recv().await.ok();
+        self.get_metadata()
+    }
+
     /// Reports this worker's frontiers. Like every report it is sent at once, from any thread, and
     /// repeated to later leaders.
     pub fn report_frontiers(&self, report: FrontierReport) {
@@ -235,10 +241,11 @@ impl ControlClient {
         self.state.link.send_report(report, false);
     }
 
-    /// Tells the leader that the ingest worker `name` follows it, and has fsynced the lineage through `stored_cut`.
-    pub fn report_stored_cut(&self, name: &str, stored_cut: Timestamp) {
+    /// Tells the leader that the node `name` follows it. `stored` is the epoch and the timestamp of its last fsynced cut.
+    pub fn report_stored_cut(&self, name: &str, stored: Option<(u64, Timestamp)>) {
         let epoch = self.get_feed().lineage.borrow().get_epoch();
         if let Some(epoch) = epoch {
+            let stored_cut = stored.filter(|stored| stored.0 == epoch).map_or(0, |(_, timestamp)| timestamp);
             self.state.link.send_witness_report(WitnessReport { name: name.into(), epoch, stored_cut });
         }
     }
@@ -303,6 +310,13 @@ impl ControlClient {
     /// See [`ControlRequest::DiscardHistory`].
     pub async fn discard_history(&self, name: &str) -> SqlResult<Timestamp> {
         self.change_metadata(None, |request_id| ControlRequest::DiscardHistory { request_id, name: name.into() }).await
+    }
+
+    /// Replaces the witnesses without a majority of them, and returns the timestamp of that cut, which may be unpublished.
+    pub async fn reset_witnesses(&self) -> SqlResult<Timestamp> {
+        let value = self.submit_change(None, ControlRequest::ResetWitnesses).await??;
+        self.wait_for_metadata(value.metadata_version).await;
+        Ok(get_cut_timestamp(value))
     }
 
     /// Makes all later cuts greater than `timestamp`, and returns the timestamp of a published one.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_protocol::oracle::{OracleMessage, OracleReply};
+use tidemark_protocol::oracle::{OracleMessage, OracleReply, OracleRequest};
 use tidemark_runtime::timing::RETRY_INTERVAL;
 use tidemark_runtime::{DeferredWrites, Network, RpcError, Sender, Service, batch_writes};
 use tidemark_timeline::{OracleRounds, OracleValue, RegisterAgreement, RoundAction};
@@ -17,7 +17,9 @@ const MAX_BACKLOG_BYTES: usize = 1 << 16;
 type Caller = oneshot::Sender<OracleValue>;
 
 struct OracleState {
-    registers: Vec<Option<Sender<OracleMessage>>>,
+    registers: Vec<Option<Sender<OracleRequest>>>,
+    /// The last epoch in which this process has released a cut as the coordinator leader.
+    leader_epoch: Option<u64>,
     agreement: RegisterAgreement,
     rounds: OracleRounds<Caller>,
     /// Whether the timer's task knows that something waits for the next round.
@@ -30,7 +32,7 @@ impl OracleState {
             Some(RoundAction::SendRequests { round, value }) => {
                 let registers = self.registers.iter().flatten();
                 for register in registers.filter(|register| register.get_queued_bytes() < MAX_BACKLOG_BYTES) {
-                    register.send(&OracleMessage { round, value }).ok();
+                    register.send(&(OracleMessage { round, value }, self.leader_epoch)).ok();
                 }
             }
             Some(RoundAction::Answer(value, callers)) => {
@@ -69,6 +71,7 @@ impl OracleClient {
         let count = coordinator_addresses.len();
         let oracle = Mutex::new(OracleState {
             registers: vec![None; count],
+            leader_epoch: None,
             agreement: RegisterAgreement::new(count),
             rounds: OracleRounds::new(count),
             is_timer_set: false,
@@ -103,9 +106,12 @@ impl OracleClient {
         result.await.expect("the oracle state outlives its callers")
     }
 
-    /// Lets an overdue round continue with `committed`, for a recovering register that ignores its earlier value.
-    pub fn raise_requests(&self, committed: OracleValue) {
-        self.0.oracle.lock().rounds.raise_requests(committed);
+    /// Makes all later requests carry the value that the leader of `epoch` has `released`. Only such a request
+    /// recovers a restarted register.
+    pub fn raise_requests(&self, released: OracleValue, epoch: u64) {
+        let mut oracle = self.0.oracle.lock();
+        oracle.rounds.raise_requests(released);
+        oracle.leader_epoch = Some(epoch);
     }
 
     /// Queues the messages that `send_messages` sends, and writes them with the next round. The caller must then call

@@ -354,6 +354,14 @@ fn a_decision_waits_for_its_prepares_commits_once_and_expires_at_its_deadline() 
     assert_eq!(harness.commit_cut().logs[0].commits, []);
     assert_eq!(harness.state.find_outcome(covered.id), Some(CommitOutcome::Committed(cut.timestamp)));
     assert_eq!(harness.state.find_outcome(uncovered.id), Some(CommitOutcome::Expired));
+    for name in ["a", "b", "c"] {
+        let report = tidemark_protocol::control::WitnessReport {
+            name: name.into(),
+            epoch: 0,
+            stored_cut: harness.state.last_cut,
+        };
+        harness.leader.record_witness_report(&report);
+    }
     harness.run_for(61_000);
     assert_eq!(harness.state.find_outcome(covered.id), Some(CommitOutcome::Unknown));
 }

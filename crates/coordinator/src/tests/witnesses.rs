@@ -1,60 +1,189 @@
-//! Which cuts wait for which ingest workers.
+//! Which cuts wait for which witnesses, and how the set changes.
 
-use tidemark_catalog::metadata::Role;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidemark_catalog::metadata::{NodeDescriptor, Role};
 use tidemark_protocol::control::WitnessReport;
-use tidemark_timeline::{Cut, OracleValue};
 
-use super::Harness;
-use crate::witnesses::Witnesses;
+use super::{Harness, create_leader};
+use crate::metadata_draft::ChangeRequest;
+use crate::state::RequestStatus;
 
-const TIMEOUT_MS: u64 = 2_000;
+/// Longer than the node timeout and a change of the set.
+const REPLACEMENT_MS: u64 = 2_500;
 
-/// Returns the first cut of a term, at time 0, in a deployment with the workers `a`, `b` and `c`.
-fn start_term() -> (Harness, Witnesses, std::sync::Arc<Cut>) {
-    let mut harness = Harness::new();
-    for name in ["a", "b", "c"] {
-        harness.register_node(name, Role::Ingest);
+/// Nodes that store each cut at once, unless they are silent or `unwritable`.
+struct Deployment {
+    harness: Harness,
+    unwritable: BTreeSet<&'static str>,
+}
+
+impl Deployment {
+    fn start(ingest_workers: &str) -> Self {
+        let mut deployment = Self { harness: Harness::new(), unwritable: BTreeSet::new() };
+        deployment.add_nodes(ingest_workers, Role::Ingest);
+        deployment
     }
-    harness.execute_ddl("CREATE TABLE t (id int)");
-    let (mut witnesses, cut) = (Witnesses::new(TIMEOUT_MS), harness.commit_cut());
-    witnesses.record_cut(&cut, &harness.state.metadata, 0);
-    assert_eq!(witnesses.release_cuts(Some(cut.get_oracle_value()), 0), OracleValue::default());
-    (harness, witnesses, cut)
-}
 
-fn send_report(witnesses: &mut Witnesses, name: &str, stored_cut: u64, now_ms: u64) -> OracleValue {
-    witnesses.record_report(&WitnessReport { name: name.into(), epoch: 0, stored_cut }, now_ms);
-    witnesses.release_cuts(None, now_ms)
+    /// The host of a node is the part of its name before any dot.
+    fn add_nodes(&mut self, names: &str, role: Role) {
+        for name in names.split_whitespace() {
+            let id = self.harness.register_node(name, role);
+            let nodes = Arc::make_mut(&mut Arc::make_mut(&mut self.harness.state.metadata).nodes);
+            let address = format!("{}:1", name.split('.').next().unwrap());
+            nodes.insert(id, Arc::new(NodeDescriptor { address, ..NodeDescriptor::clone(&nodes[&id]) }));
+            self.run_for(300);
+        }
+    }
+
+    fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms / 10 {
+            let timestamp = self.harness.commit_cut().timestamp;
+            let Harness { state, leader, silent, .. } = &mut self.harness;
+            for node in state.metadata.nodes.values().filter(|node| !silent.contains(&node.id)) {
+                let stored_cut = if self.unwritable.contains(node.name.as_str()) { 0 } else { timestamp };
+                leader.record_witness_report(&WitnessReport { name: node.name.clone(), epoch: 0, stored_cut });
+            }
+        }
+    }
+
+    fn set_silent_nodes(&mut self, names: &str) {
+        let metadata = &self.harness.state.metadata;
+        self.harness.silent = names.split_whitespace().map(|name| metadata.find_node(name).unwrap().id).collect();
+    }
+
+    fn elect_leader(&mut self) {
+        self.harness.leader = create_leader(&self.harness.state, self.harness.now_ms);
+    }
+
+    /// Returns whether a change of the catalog is released within `duration_ms`, which must cover pacing.
+    fn releases_ddl_within(&mut self, duration_ms: u64) -> bool {
+        self.harness.execute_ddl(&format!("CREATE SCHEMA s{}", self.harness.now_ms));
+        let value = self.harness.state.get_oracle_value();
+        self.run_for(duration_ms);
+        self.harness.leader.release_cuts(self.harness.now_ms) >= value
+    }
+
+    /// Returns the members, which must not be changing.
+    fn get_members(&self) -> String {
+        assert_eq!(self.harness.state.metadata.witnesses.previous, None);
+        self.harness.state.metadata.witnesses.members.join(" ")
+    }
+
+    fn reset_witnesses(&mut self) -> Result<(), String> {
+        let request_id = self.harness.create_request_id();
+        self.harness.leader.submit_request(request_id, ChangeRequest::ResetWitnesses, self.harness.now_ms);
+        self.harness.commit_cut();
+        match self.harness.state.get_request_status(request_id) {
+            RequestStatus::Handled(_, result) => result.clone().map_err(|error| error.message.to_string()),
+            status => panic!("the reset is {status:?}"),
+        }
+    }
 }
 
 #[test]
-fn a_cut_waits_until_a_majority_has_stored_it() {
-    let (_, mut witnesses, cut) = start_term();
-    assert_eq!(send_report(&mut witnesses, "a", cut.timestamp, 1), OracleValue::default());
-    assert_eq!(send_report(&mut witnesses, "unknown", cut.timestamp, 1), OracleValue::default());
-    assert_eq!(send_report(&mut witnesses, "b", cut.timestamp - 1, 1), OracleValue::default());
-    assert_eq!(send_report(&mut witnesses, "b", cut.timestamp, 1), cut.get_oracle_value());
+fn no_timeout_ends_the_wait_for_a_majority() {
+    let mut deployment = Deployment::start("a b c d");
+    deployment.set_silent_nodes("a b");
+    assert!(!deployment.releases_ddl_within(4 * REPLACEMENT_MS));
+    assert_eq!(deployment.harness.leader.list_awaited_witnesses(), ["a", "b"]);
+    assert_eq!(deployment.get_members(), "a b c");
+    let state = &deployment.harness.state;
+    assert!(state.skipped_time.subtract_duration(state.last_cut, 1) < state.last_cut - 3 * REPLACEMENT_MS);
+    deployment.set_silent_nodes("a");
+    assert!(deployment.releases_ddl_within(100));
 }
 
 #[test]
-fn overdue_witnesses_delay_one_cut_and_a_responsive_one_is_still_awaited() {
-    let (mut harness, mut witnesses, first) = start_term();
-    assert_eq!(send_report(&mut witnesses, "a", first.timestamp, TIMEOUT_MS - 1), OracleValue::default());
-    assert_eq!(witnesses.release_cuts(None, TIMEOUT_MS), first.get_oracle_value());
-    harness.execute_ddl("DROP TABLE t");
-    let second = harness.commit_cut();
-    witnesses.record_cut(&second, &harness.state.metadata, TIMEOUT_MS);
-    assert_eq!(witnesses.release_cuts(Some(second.get_oracle_value()), TIMEOUT_MS), first.get_oracle_value());
-    assert_eq!(send_report(&mut witnesses, "a", second.timestamp, TIMEOUT_MS), second.get_oracle_value());
+fn the_set_keeps_a_majority_without_any_one_host() {
+    let many_workers = Vec::from_iter((0..40).map(|index| format!("{}.{}", index / 4, index % 4))).join(" ");
+    let cases = [
+        ("a", "a"),
+        ("a b", "a b x"),
+        ("a b c", "a b c"),
+        ("a.1 a.2 a.3", "a.1 a.2 a.3"),
+        ("a.1 a.2 a.3 b.1 b.2 b.3", "a.1 b.1 x"),
+        ("a.1 a.2 a.3 b c", "a.1 b c"),
+        ("a.1 a.2 a.3 b.1 b.2 c", "a.1 a.2 b.1 b.2 c"),
+        (&many_workers, "0.0 1.0 2.0 3.0 4.0"),
+    ];
+    for (ingest_workers, expected) in cases {
+        let mut deployment = Deployment::start(ingest_workers);
+        deployment.add_nodes("a.9 x", Role::Compute);
+        assert_eq!(deployment.get_members(), expected);
+    }
 }
 
 #[test]
-fn no_timeout_ends_the_wait_of_an_unconfirmed_leader() {
-    let (_, mut witnesses, cut) = start_term();
-    send_report(&mut witnesses, "a", cut.timestamp, 100 * TIMEOUT_MS);
-    assert!(!witnesses.is_confirmed());
-    assert_eq!(witnesses.list_awaited_names(), ["b", "c"]);
-    // A worker with a full disk can check the lineage too.
-    send_report(&mut witnesses, "c", 0, 100 * TIMEOUT_MS);
-    assert!(witnesses.is_confirmed());
+fn hosts_without_a_coordinator_are_preferred() {
+    let mut deployment = Deployment::start("a b c d");
+    deployment.add_nodes("a.1", Role::Coordinator);
+    assert_eq!(deployment.get_members(), "b c d");
+}
+
+#[test]
+fn cuts_are_released_while_all_workers_are_replaced_in_turn() {
+    let mut deployment = Deployment::start("a b c");
+    for (lost, added) in [("a", "d"), ("a b", "e"), ("a b c", "f")] {
+        deployment.set_silent_nodes(lost);
+        assert!(deployment.releases_ddl_within(100));
+        deployment.add_nodes(added, Role::Ingest);
+        deployment.run_for(REPLACEMENT_MS);
+        deployment.elect_leader();
+    }
+    assert_eq!(deployment.get_members(), "d e f");
+}
+
+#[test]
+fn a_witness_that_cannot_write_or_drains_is_replaced_once() {
+    let mut deployment = Deployment::start("a b");
+    deployment.add_nodes("x y z", Role::Compute);
+    deployment.unwritable.insert("x");
+    assert!(deployment.releases_ddl_within(REPLACEMENT_MS));
+    assert_eq!(deployment.get_members(), "a b y");
+    deployment.harness.submit_request(ChangeRequest::Drain("y".into()));
+    deployment.run_for(300);
+    assert_eq!(deployment.get_members(), "a b z");
+}
+
+#[test]
+fn a_leader_that_inherits_a_change_needs_majorities_of_both_sets() {
+    for (silent, expected) in [("a b", false), ("b d", false), ("a d", true), ("b", true)] {
+        let mut deployment = Deployment::start("a b c d");
+        deployment.set_silent_nodes("a");
+        while deployment.harness.state.metadata.witnesses.previous.is_none() {
+            deployment.run_for(10);
+        }
+        deployment.set_silent_nodes(silent);
+        deployment.elect_leader();
+        assert_eq!(deployment.releases_ddl_within(2 * REPLACEMENT_MS), expected, "without {silent}");
+    }
+}
+
+#[test]
+fn the_first_cut_after_an_upgrade_waits_for_the_workers_with_logs() {
+    let mut deployment = Deployment::start("a b c d");
+    Arc::make_mut(&mut deployment.harness.state.metadata).witnesses = Arc::default();
+    deployment.set_silent_nodes("a b");
+    deployment.elect_leader();
+    deployment.run_for(REPLACEMENT_MS);
+    assert_eq!(deployment.harness.leader.release_cuts(deployment.harness.now_ms).timestamp, 0);
+    assert_eq!(deployment.get_members(), "a b c");
+}
+
+#[test]
+fn a_reset_needs_a_stall_a_running_worker_and_no_evidence_of_lost_cuts() {
+    let mut deployment = Deployment::start("a b c");
+    assert!(deployment.reset_witnesses().unwrap_err().contains("no cut waits"));
+    deployment.set_silent_nodes("a b c");
+    assert!(!deployment.releases_ddl_within(REPLACEMENT_MS));
+    assert!(deployment.reset_witnesses().unwrap_err().contains("no ingest worker is running"));
+    deployment.add_nodes("d", Role::Ingest);
+    deployment.harness.submit_request(ChangeRequest::RecordLostCut { name: "d".into(), seen: 7 });
+    assert!(deployment.reset_witnesses().unwrap_err().contains("has seen the cut at 7"));
+    deployment.add_nodes("d", Role::Ingest);
+    deployment.reset_witnesses().unwrap();
+    assert!(deployment.releases_ddl_within(300));
+    assert_eq!(deployment.get_members(), "d");
 }

@@ -117,6 +117,11 @@ fn list_metadata_changes() -> Vec<MetadataChange> {
             COLLECTION,
             Some(CopyDescriptor { generation: 2, created_at: 3, columns: vec![4], column_count: 5 }),
         ),
+        MetadataChange::SetWitnesses(tidemark_catalog::metadata::WitnessSet {
+            members: vec!["a".into()],
+            previous: Some(vec!["b".into()]),
+            changed_at: 2,
+        }),
         MetadataChange::SetServingRanges(
             vec![ServingRange {
                 range: tidemark_repr::HashRange::ALL,
@@ -253,6 +258,7 @@ fn control_messages_keep_their_bytes() {
         ControlRequest::AdvanceTimeline(1),
         ControlRequest::ReportLostCut { request_id, name: "n".into(), seen: 2, is_registered: true },
         ControlRequest::ProbeAddress("a".into()),
+        ControlRequest::ResetWitnesses(RequestId::new(1, 2)),
     ];
     let nodes = vec![NodeDescription {
         id: NODE,
@@ -298,6 +304,7 @@ fn control_messages_keep_their_bytes() {
                 transfer_bytes: 4,
                 memory_bytes: 5,
             }],
+            awaited_witnesses: vec!["w".into()],
         })),
     ];
     let mut encodings = Encodings::default();
@@ -312,7 +319,7 @@ fn oracle_messages_keep_their_bytes() {
     let description =
         RegisterDescription { index: 1, incarnations: vec![None, Some(Incarnation { number: 3, nonce: 4 })] };
     let mut encodings = Encodings::default();
-    encodings.add_messages("OracleMessage", [message]);
+    encodings.add_messages::<OracleRequest>("OracleRequest", [(message, None), (message, Some(2))]);
     encodings.add_messages::<OracleReply>("OracleReply", [(message, None), (message, Some(description))]);
     encodings.assert_pinned("oracle");
 }

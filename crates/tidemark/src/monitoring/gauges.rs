@@ -21,7 +21,7 @@ pub async fn render_gauges(monitor: &Monitor) -> String {
     // Alerts aggregate over the coordinators, so the frozen metadata of one would override what the others report.
     let is_current = monitor.get_stall_duration() <= MAX_STALL_DURATION;
     let control = monitor.control.get().filter(|_| monitor.role == Role::Coordinator && is_current);
-    let description = if control.is_some() { monitor.describe_cluster().await } else { None };
+    let description = if monitor.role == Role::Coordinator { monitor.describe_cluster().await } else { None };
     let recorder = PrometheusBuilder::new().build_recorder();
     metrics::with_local_recorder(&recorder, || {
         gauge!("tidemark_build_info", "role" => monitor.role.to_string(), "version" => env!("CARGO_PKG_VERSION"))
@@ -33,6 +33,10 @@ pub async fn render_gauges(monitor: &Monitor) -> String {
         if monitor.role == Role::Frontend {
             let reserved_bytes = NodeMemory::get_current().get_statement_pool().get_reserved_bytes();
             gauge!("tidemark_sql_reserved_bytes").set(reserved_bytes as f64);
+        }
+        // The leader's answer is current also while the timeline stalls.
+        if let Some(description) = &description {
+            gauge!("tidemark_awaited_witnesses").set(description.awaited_witnesses.len() as f64);
         }
         if let Some(control) = control {
             let metadata = control.get_metadata();

@@ -24,6 +24,7 @@ impl Monitor {
     pub(super) async fn check_readiness(&self) -> Result<(), String> {
         require(!self.is_stopping.load(Ordering::Relaxed), "stopping")?;
         let control = self.control.get().ok_or("waiting to register with the coordinators")?;
+        require(control.get_published().timestamp > 0, "waiting for a publication; see `tidemark status`")?;
         let stall_duration = self.get_stall_duration();
         if stall_duration > MAX_STALL_DURATION {
             return Err(format!("the read timestamp has not advanced for {} s", stall_duration.as_secs()));

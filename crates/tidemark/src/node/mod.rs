@@ -190,8 +190,8 @@ impl BoundNode {
         let addresses = self.deployment.coordinator_addresses.clone();
         let identity = self.directory.fetch_and_check_identity(&self.network, &addresses).await?;
         self.network.set_deployment_identity(identity);
-        let control =
-            ControlClient::start_unregistered(&self.network, addresses, lineage_file::read_lineage(&data_dir)?)?;
+        let lineage = lineage_file::read_lineage(&data_dir)?;
+        let control = ControlClient::start_unregistered(&self.network, addresses, lineage.clone())?;
         let network = self.network.clone();
         tidemark_runtime::spawn(lost_cuts::share_epochs(network.clone(), role, control.watch_lineage()));
         let is_registered = AtomicBool::new(false);
@@ -218,7 +218,7 @@ impl BoundNode {
             error = control.wait_for_lost_cuts() => Err(error.into()),
             error = lost_cuts::wait_for_report(&control), if role == Role::Frontend => Err(error),
             result = run_until_superseded => result,
-            never = lineage_file::store_changes(&data_dir, role, &name, &control) => match never {},
+            never = lineage_file::store_changes(&data_dir, lineage, role, &name, &control) => match never {},
         };
         if role == Role::Ingest
             && let Err(error) = &result
@@ -236,9 +236,7 @@ impl BoundNode {
         coordinator_index: Option<u32>,
     ) -> anyhow::Result<NodeContext> {
         let Self { options, deployment, mut directory, network, monitor } = self;
-        // A deposed leader can send old metadata, but it publishes no cut.
-        let published = control.wait_until_published(1).await;
-        let metadata = control.wait_for_metadata(published.metadata_version).await;
+        let metadata = control.wait_for_current_metadata().await;
         directory.join_deployment(deployment_identity, &metadata).await?;
         let is_vacant = |metadata: &Arc<Metadata>| {
             metadata.find_node(&options.name).is_none_or(|node| node.status == NodeStatus::Down)
@@ -273,6 +271,8 @@ impl BoundNode {
         control.register_node(registration).await?;
         monitor.set_control(&control);
         tracing::info!(id = %control.get_node_id(), deployment = %deployment_identity, "registered");
+        // Until the leader has published, no majority of the witnesses has checked its history.
+        control.wait_until_published(1).await;
         Ok(NodeContext {
             name: options.name,
             data_directory: options.data_dir,

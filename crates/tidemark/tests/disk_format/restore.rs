@@ -4,7 +4,7 @@ use std::path::Path;
 
 use tokio::process::{Child, Command};
 
-use crate::common::{TestCluster, get_binary_path, query_error, query_rows, wait_until_rows};
+use crate::common::{TestCluster, get_binary_path, query_error, query_rows, wait_until, wait_until_rows};
 use crate::disk_format::format_1::{check_deployment, connect_as, extract_directory};
 
 fn spawn_restore(cluster: &TestCluster, backup_directory: &Path) -> Child {
@@ -13,8 +13,26 @@ fn spawn_restore(cluster: &TestCluster, backup_directory: &Path) -> Child {
     command.stdout(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap()
 }
 
-/// Pauses the ingest worker, and returns a restore that has created the tables and cannot load their rows.
+fn start_with_two_ingest_workers() -> TestCluster {
+    TestCluster::start(&[
+        "--coordinators=1",
+        "--frontends=1",
+        "--ingest-workers=2",
+        "--clusters=1",
+        "--workers-per-cluster=1",
+    ])
+}
+
+/// Pauses one of two ingest workers, and returns a restore that has created the tables and cannot load their rows.
 async fn start_blocked_restore(cluster: &TestCluster, backup_directory: &Path) -> Child {
+    // DDL needs the two other witnesses.
+    wait_until(async || {
+        let text = String::from_utf8(cluster.run_tool(&["status"]).stdout).unwrap();
+        let is_settled =
+            text.lines().any(|line| line.starts_with("Witnesses") && line.ends_with(", ingest-0, ingest-1"));
+        is_settled.then_some(()).ok_or(text)
+    })
+    .await;
     cluster.get_node("ingest-0").send_signal(libc::SIGSTOP);
     let restore = spawn_restore(cluster, backup_directory);
     wait_until_rows(&cluster.connect(0).await, "SELECT count(*) FROM pg_tables WHERE tablename = 'scans'", &["1"])
@@ -24,7 +42,7 @@ async fn start_blocked_restore(cluster: &TestCluster, backup_directory: &Path) -
 
 #[tokio::test]
 async fn a_restore_succeeds_while_a_cluster_is_created() {
-    let (cluster, backup) = (TestCluster::start_small(), extract_directory("backup"));
+    let (cluster, backup) = (start_with_two_ingest_workers(), extract_directory("backup"));
     let mut restore = start_blocked_restore(&cluster, backup.path()).await;
     // The registration of a cluster's first worker has the same effect.
     query_rows(&cluster.connect(0).await, "CREATE CLUSTER late").await;
@@ -35,7 +53,7 @@ async fn a_restore_succeeds_while_a_cluster_is_created() {
 
 #[tokio::test]
 async fn an_interrupted_restore_serves_nothing_and_is_resumed() {
-    let (mut cluster, backup) = (TestCluster::start_small(), extract_directory("backup"));
+    let (mut cluster, backup) = (start_with_two_ingest_workers(), extract_directory("backup"));
     start_blocked_restore(&cluster, backup.path()).await.kill().await.unwrap();
     cluster.crash_and_restart();
     let client = cluster.connect(0).await;
@@ -76,7 +94,7 @@ async fn a_restore_into_an_emptied_deployment_keeps_object_identifiers() {
 
 #[tokio::test]
 async fn a_paused_restore_writes_nothing_after_another_has_finished() {
-    let (cluster, backup) = (TestCluster::start_small(), extract_directory("backup"));
+    let (cluster, backup) = (start_with_two_ingest_workers(), extract_directory("backup"));
     let mut paused = start_blocked_restore(&cluster, backup.path()).await;
     let pid = paused.id().unwrap() as i32;
     // SAFETY: `kill` has no memory preconditions.

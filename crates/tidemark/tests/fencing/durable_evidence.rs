@@ -5,8 +5,8 @@ use std::path::Path;
 
 use crate::common::{compile_preloaded_library, query_rows};
 use crate::fencing::deployment::{Deployment, insert_and_check_items};
-
-const LOST_CUTS: &str = "the coordinators have lost cuts";
+use crate::fencing::old_directories::LOST_CUTS;
+use crate::fencing::witnesses::{WAITING_FOR_WITNESSES, reset_witnesses};
 
 /// Starts one coordinator and `ingest_count` workers. The nodes of `role` record their fsyncs.
 async fn start_with_observed_syncs(ingest_count: usize, role: &str) -> Deployment {
@@ -81,7 +81,7 @@ async fn a_forced_rejoin_on_an_old_disk_serves_nothing() {
     }
     // This frontend has no evidence of its own.
     deployment.start_process("frontend-1", &[]).await;
-    let wait_for_warning = |name| deployment.wait_for_log_line(name, "no frontend starts until");
+    let wait_for_warning = |name| deployment.wait_for_log_line(name, WAITING_FOR_WITNESSES);
     tokio::select! {
         _ = deployment.connect("frontend-1") => panic!("a session has started before any ingest worker"),
         () = wait_for_warning("coordinator-1") => {}
@@ -99,5 +99,6 @@ async fn a_forced_rejoin_on_an_old_disk_serves_nothing() {
         fs::remove_file(deployment.get_path(&name).join("lineage.json")).unwrap();
     }
     deployment.start_nodes("").await;
+    reset_witnesses(&deployment).await;
     insert_and_check_items(&deployment.connect("frontend-0").await, 22).await;
 }

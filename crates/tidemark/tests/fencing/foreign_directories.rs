@@ -86,8 +86,9 @@ async fn a_clone_of_all_directories_does_not_disturb_its_original() {
     original.start_nodes("").await;
     original.wait_until_all_ready().await;
 
-    // The clone's first worker knows only the original's addresses of its peers. Each restart raises its incarnation.
+    // The clone's two witnesses know only the original's address of the third. Each restart raises an incarnation.
     clone.start_nodes("coordinator").await;
+    clone.start_nodes("ingest-2").await;
     for _ in 0..12 {
         clone.kill_processes("ingest-0").await;
         clone.start_nodes("ingest-0").await;

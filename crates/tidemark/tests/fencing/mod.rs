@@ -19,3 +19,4 @@ mod retries;
 mod slow_links;
 mod unknown_outcomes;
 mod unreadable_files;
+mod witnesses;

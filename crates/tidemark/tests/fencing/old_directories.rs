@@ -5,10 +5,10 @@ use tokio_postgres::Client;
 use crate::common::{query_error, query_rows, wait_until};
 use crate::fencing::deployment::{Deployment, insert_and_check_items};
 
-const LOST_CUTS: &str = "the coordinators have lost cuts";
+pub const LOST_CUTS: &str = "the coordinators have lost cuts";
 
 /// Copies the directory of each node of `role` from the name with `source_suffix` to that with `target_suffix`.
-fn copy_directories(deployment: &Deployment, role: &str, source_suffix: &str, target_suffix: &str) {
+pub fn copy_directories(deployment: &Deployment, role: &str, source_suffix: &str, target_suffix: &str) {
     for name in deployment.list_nodes(role) {
         deployment.replace_directory(&(name.clone() + target_suffix), &deployment.get_path(&(name + source_suffix)));
     }
@@ -149,6 +149,7 @@ async fn a_log_whose_records_depend_on_lost_cuts_is_not_replayed() {
         std::fs::remove_file(deployment.get_path(&name).join("lineage.json")).ok();
     }
     deployment.start_nodes("").await;
+    crate::fencing::witnesses::reset_witnesses(&deployment).await;
     deployment.wait_for_failure("ingest-0", LOST_CUTS).await;
 }
 

@@ -27,7 +27,7 @@ impl Injector<'_> {
         }
         cluster.kill_node(restarted).await?;
         if should_roll_back {
-            self.restore_disk(restarted)?;
+            super::restore_disk(cluster, restarted)?;
         }
         cluster.start_node(restarted)?;
         // The node timeout and an election.

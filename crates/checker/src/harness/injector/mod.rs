@@ -9,6 +9,7 @@ mod operations;
 mod partitions;
 mod paused_commit;
 mod quorum;
+mod rollback;
 mod serving;
 
 use std::cell::Cell;
@@ -270,6 +271,10 @@ impl Injector<'_> {
             FaultKind::StalledPublication => self.stall_publication().await,
             FaultKind::RestartWithoutPeer => self.restart_without_peer(false).await?,
             FaultKind::RollbackWithoutPeer => self.restart_without_peer(true).await?,
+            FaultKind::WitnessReplacement => self.replace_witnesses().await?,
+            FaultKind::RollbackWithoutWitnesses
+            | FaultKind::RollbackWithEmptyWitness
+            | FaultKind::RollbackWithPausedFrontend => self.roll_back_coordinators(kind).await?,
             FaultKind::QuorumLoss => self.stop_other_coordinators().await?,
         }
         Ok(())
@@ -373,7 +378,7 @@ impl Injector<'_> {
         self.cluster.kill_node(self.node).await?;
         match kind {
             FaultKind::EmptyDisk => self.cluster.platform.remove_path(&directory)?,
-            FaultKind::RolledBackDisk => self.restore_disk(self.node)?,
+            FaultKind::RolledBackDisk => restore_disk(self.cluster, self.node)?,
             FaultKind::TornTail => self.cluster.platform.damage_log_tails(&directory, true, &mut self.random)?,
             FaultKind::CorruptTail => self.cluster.platform.damage_log_tails(&directory, false, &mut self.random)?,
             _ => {}
@@ -427,17 +432,6 @@ impl Injector<'_> {
         self.cluster.pause_node(node).await?;
         self.cluster.platform.copy_directory(&directory, &directory.with_extension("saved"))?;
         self.cluster.resume_node(node)
-    }
-
-    fn restore_disk(&self, node: usize) -> anyhow::Result<()> {
-        let directory = self.cluster.get_data_directory(node);
-        self.cluster.platform.remove_path(&directory)?;
-        let saved_directory = directory.with_extension("saved");
-        // A node that had just started with an empty disk had no file to copy.
-        if !self.cluster.platform.list_files(&saved_directory)?.is_empty() {
-            self.cluster.platform.rename_path(&saved_directory, &directory)?;
-        }
-        Ok(())
     }
 
     async fn rotate_leadership(&mut self) -> anyhow::Result<()> {
@@ -495,11 +489,22 @@ impl Injector<'_> {
         let leader_links = list_links(leader, cluster.list_nodes()).concat();
         cluster.network.set_condition(&leader_links, Some(Condition::Blocked));
         cluster.kill_node(rolled_back).await?;
-        self.restore_disk(rolled_back)?;
+        restore_disk(self.cluster, rolled_back)?;
         let healed: Vec<Link> = lagging_links.into_iter().filter(|link| !leader_links.contains(link)).collect();
         self.reset_links(&healed).await;
         cluster.start_node(rolled_back)?;
         self.duration += FAILOVER_WAIT;
         Ok((leader_links, result))
     }
+}
+
+fn restore_disk(cluster: &Cluster, node: usize) -> anyhow::Result<()> {
+    let directory = cluster.get_data_directory(node);
+    cluster.platform.remove_path(&directory)?;
+    let saved_directory = directory.with_extension("saved");
+    // A node that had just started with an empty disk had no file to copy.
+    if !cluster.platform.list_files(&saved_directory)?.is_empty() {
+        cluster.platform.rename_path(&saved_directory, &directory)?;
+    }
+    Ok(())
 }

@@ -1,0 +1,68 @@
+//! Chooses the witnesses: a pure function of the metadata and of the nodes' health.
+//!
+//! The set has 1, 3 or 5 members, and keeps a majority after the loss of any one failure domain wherever the nodes allow
+//! that. Members are ingest workers, whose disks are durable. Only if those form two halves does another node break the tie.
+
+use std::collections::BTreeSet;
+
+use tidemark_catalog::metadata::{Metadata, NodeDescriptor, Role};
+
+/// Returns the failure domains of `node`, widest first. Everything below compares them in this order.
+fn list_failure_domains(node: &NodeDescriptor) -> [&str; 1] {
+    [node.get_host()]
+}
+
+/// Returns how many of `nodes` are in each failure domain of `node`.
+fn count_neighbors(nodes: &[&NodeDescriptor], node: &NodeDescriptor) -> Vec<usize> {
+    let count_nodes = |(level, domain): (usize, &str)| {
+        nodes.iter().filter(|other| list_failure_domains(other)[level] == domain).count()
+    };
+    list_failure_domains(node).into_iter().enumerate().map(count_nodes).collect()
+}
+
+fn count_widest_domains(nodes: &[&NodeDescriptor]) -> usize {
+    BTreeSet::from_iter(nodes.iter().map(|node| list_failure_domains(node)[0])).len()
+}
+
+/// Returns the sorted names of the best set. One of `members` that is not healthy stays unless a node can replace it.
+pub(crate) fn choose_witnesses(
+    metadata: &Metadata,
+    members: &[String],
+    is_healthy: impl Fn(&NodeDescriptor) -> bool,
+) -> Vec<String> {
+    let is_eligible = |node: &NodeDescriptor| !node.is_draining && is_healthy(node);
+    let is_staying = |node: &&NodeDescriptor| !node.is_draining || metadata.count_replicas(node.id) > 0;
+    let is_candidate = |node: &&NodeDescriptor| is_eligible(node) || (members.contains(&node.name) && is_staying(node));
+    let coordinators = Vec::from_iter(metadata.list_nodes(Role::Coordinator));
+    let workers = Vec::from_iter(metadata.list_nodes(Role::Ingest).filter(is_staying));
+    let eligible = Vec::from_iter(workers.iter().copied().filter(|node| is_eligible(node)));
+    let needs_tiebreaker = workers.len() == 2 || count_widest_domains(&workers) == 2;
+
+    let mut chosen: Vec<&NodeDescriptor> = Vec::new();
+    while chosen.len() < if eligible.len() >= 5 && !needs_tiebreaker { 5 } else { 3 } {
+        // The directory of a coordinator is what the witnesses check.
+        let roles: &[Role] = match chosen.len() {
+            2 if needs_tiebreaker => &[Role::Ingest, Role::Compute, Role::Serving, Role::Frontend],
+            _ => &[Role::Ingest],
+        };
+        let candidates = roles.iter().flat_map(|role| metadata.list_nodes(*role)).filter(is_candidate);
+        let best = candidates.filter(|node| chosen.iter().all(|other| other.id != node.id)).min_by_key(|node| {
+            let role_index = roles.iter().position(|role| *role == node.role);
+            // The snapshot of a coordinator's machine would roll the witness back too.
+            let has_coordinator = coordinators.iter().any(|other| other.get_host() == node.get_host());
+            let is_new = !members.contains(&node.name);
+            (!is_eligible(node), count_neighbors(&chosen, node), role_index, has_coordinator, is_new)
+        });
+        let Some(best) = best else { break };
+        chosen.push(best);
+    }
+    // Of five members in three domains, three can share one. The first three share none.
+    if count_widest_domains(&chosen) >= 3 && chosen.iter().any(|node| count_neighbors(&chosen, node)[0] >= 3) {
+        chosen.truncate(3);
+    }
+    // The last member of an even number would raise the majority and tolerate no further failure.
+    if chosen.len().is_multiple_of(2) {
+        chosen.pop();
+    }
+    BTreeSet::from_iter(chosen.iter().map(|node| node.name.clone())).into_iter().collect()
+}
