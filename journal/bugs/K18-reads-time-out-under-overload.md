@@ -10,4 +10,6 @@
 There were 27 rebuilds, and no view lagged 20 s after the driver had ended. During the load 97 % of the dashboards still failed: pacing ignores lagging
 views, so nothing slows the writers. The case on many machines was not repeated.
 
-**Test.** An expected failure in `tests/known_issues`: `overload_does_not_slow_writers.py`, with one view.
+**Fixed for several views** by [backpressure](../decisions/backpressure.md). One view must not stop a feed, so it still lags without bound until views can skip a backlog.
+
+**Test.** An expected failure in `tests/known_issues`: `one_view_lags_without_bound.py`. Its backlog is 10^11 rows, so the result does not depend on the machine.

@@ -6,6 +6,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod admission;
 mod cluster;
 mod control;
 mod history;
@@ -20,6 +21,7 @@ use std::path::PathBuf;
 
 use tidemark_runtime::{DeploymentIdentity, Network};
 
+pub use admission::{WriteAdmission, WritePermit};
 pub use cluster::{ClusterView, Fallbacks};
 pub use control::{ControlClient, ControlConfig, FeedHub, OracleClient, ReadCoordinator, ReadSnapshot};
 pub use history::{HistoryClient, HistorySource, RemoteScan};

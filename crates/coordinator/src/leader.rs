@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use tidemark_catalog::metadata::{LogDescriptor, Metadata, MetadataChange, Role};
 use tidemark_catalog::{CatalogDependencies, ItemKind};
+use tidemark_protocol::backpressure::{WriteLimits, WriteUsage};
 use tidemark_protocol::control::{
     ClusterDescription, CommitDecision, FeedEvent, NodeDescription, NodeReport, Report, RequestId, WitnessReport,
 };
@@ -17,6 +18,7 @@ use tidemark_timeline::{
     OracleValue, Pacer, PublishedTimestamp, get_cut_upper,
 };
 
+use crate::backpressure::{Backpressure, WorkerReports};
 use crate::config::{Config, to_millis};
 use crate::copies::{CopyPolicy, list_paced_copies};
 use crate::ddl_admission::DdlAdmission;
@@ -58,6 +60,7 @@ pub(crate) struct Leader {
     reconciler: Reconciler,
     admission: DdlAdmission,
     loads: ViewLoads,
+    backpressure: Backpressure,
     /// The last compaction command.
     compaction: Arc<Compaction>,
     requests: BTreeMap<RequestId, ChangeRequest>,
@@ -98,6 +101,7 @@ impl Leader {
             reconciler: Reconciler::default(),
             admission: DdlAdmission::default(),
             loads: ViewLoads::default(),
+            backpressure: Backpressure::default(),
             compaction: Arc::default(),
             requests: BTreeMap::new(),
             last_cut: state.last_cut,
@@ -298,6 +302,14 @@ impl Leader {
                 pace: self.pacer.get_pace(now_ms),
                 now_ms: self.active_ms,
             }));
+            self.backpressure.review_limits(&WorkerReports {
+                metadata: &state.metadata,
+                frontiers: &self.frontiers,
+                monitor: &self.monitor,
+                loads: &self.loads,
+                interval_ms: self.schedule.get_interval_ms(),
+                now_ms: self.active_ms,
+            });
             metrics::gauge!("tidemark_retained_cuts")
                 .set(state.logs.values().map(|log| log.advances.len()).sum::<usize>() as f64);
             command.truncations = self.monitor.find_truncations(state);
@@ -343,6 +355,7 @@ impl Leader {
             health: &health,
             loads: &self.loads,
             compaction: &self.compaction,
+            backpressure: &self.backpressure,
             frontiers: &self.frontiers,
             log_replica_count: self.config.log_replicas.into(),
             last_cut: state.last_cut,
@@ -364,6 +377,11 @@ impl Leader {
         &self.monitor
     }
 
+    /// Counts the writes of a node, and returns its limits.
+    pub(crate) fn record_write_usage(&mut self, usage: &WriteUsage) -> WriteLimits {
+        self.backpressure.record_usage(usage, self.active_ms)
+    }
+
     pub(crate) fn get_loads(&self) -> &ViewLoads {
         &self.loads
     }
@@ -376,6 +394,7 @@ impl Leader {
         self.witnesses.record_cut(&command.cut, &state.metadata, self.active_ms);
         let (median_upper, interval_ms) = (self.frontiers.get_median_upper(), self.schedule.get_interval_ms());
         self.pacer.record_cut(command.cut.get_oracle_value(), median_upper, interval_ms, now_ms);
+        self.backpressure.record_cut(command.cut.timestamp, self.active_ms);
         let pace = self.classify_workers(now_ms);
         command.update.map(FeedEvent::Update).into_iter().chain([FeedEvent::Cut(command.cut), pace]).collect()
     }
@@ -459,6 +478,7 @@ impl Leader {
             holds,
             operations,
             awaited_witnesses: self.list_awaited_witnesses(),
+            throttles: self.backpressure.describe_throttles(self.active_ms),
         }
     }
 }

@@ -330,6 +330,9 @@ impl LeaderTerm {
             ControlRequest::FetchCuts { log, after } => {
                 Some(ControlResponse::Cuts(state.read().get_cut_history(log, after)))
             }
+            ControlRequest::FetchWriteLimits(usage) => {
+                Some(ControlResponse::WriteLimits(self.leader.lock().record_write_usage(&usage)))
+            }
             ControlRequest::FetchViewStatistics => {
                 let leader = self.leader.lock();
                 Some(ControlResponse::ViewStatistics(leader.get_loads().sum_statistics(&state.read().metadata)))

@@ -72,6 +72,7 @@ pub async fn build_runtime_rows(
         "tidemark.placements" => builder.push_placements().await,
         "tidemark.view_statistics" => builder.push_view_statistics().await?,
         "tidemark.operations" => builder.push_operations().await?,
+        "tidemark.throttles" => builder.push_throttles().await?,
         "tidemark.archives" => builder.push_archives().await?,
         "tidemark.holds" => builder.push_holds().await?,
         "tidemark.memory" => builder.push_memory_usage().await,
@@ -340,6 +341,29 @@ impl RelationBuilder<'_> {
                 ("transfer_bytes", convert_integer(Some(operation.transfer_bytes))),
                 ("memory_bytes", convert_integer(Some(operation.memory_bytes))),
             ]);
+        }
+        Ok(())
+    }
+
+    /// A limit reveals the cost of other roles' views, so only some roles see any.
+    async fn push_throttles(&mut self) -> SqlResult<()> {
+        if !self.may_read_all_data() {
+            return Ok(());
+        }
+        let catalog = self.catalog;
+        for throttle in self.describe_cluster().await?.throttles {
+            let Some(table) = catalog.get_item(throttle.table) else { continue };
+            for view in throttle.views.iter().filter_map(|view| catalog.get_item(*view)) {
+                self.push_row(&[
+                    ("name", Datum::Text(&table.name.item)),
+                    ("schema", Datum::Text(&table.name.schema)),
+                    ("view_name", Datum::Text(&view.name.item)),
+                    ("view_schema", Datum::Text(&view.name.schema)),
+                    ("rows_per_second", Datum::Float(throttle.rows_per_second)),
+                    ("backlog_rows", convert_integer(Some(throttle.backlog_row_count))),
+                    ("duration_ms", convert_integer(Some(throttle.duration_ms))),
+                ]);
+            }
         }
         Ok(())
     }

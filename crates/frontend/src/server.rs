@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tidemark_client::{
-    IntrospectionClient, LookupMonitor, NodeContext, PeekClient, ReadCoordinator, StreamClient, WriteClient,
+    IntrospectionClient, LookupMonitor, NodeContext, PeekClient, ReadCoordinator, StreamClient, WriteAdmission,
+    WriteClient,
 };
 use tidemark_dataplane::PartitionCache;
 use tidemark_query::ClusterSource;
@@ -48,6 +49,7 @@ pub struct Frontend {
     pub streams: StreamClient,
     pub workers: IntrospectionClient,
     pub writes: WriteClient,
+    pub admission: WriteAdmission,
     /// The time from the start of a batch of reads to its last result.
     pub read_seconds: metrics::Histogram,
     /// The time from sending a commit to its publication.
@@ -96,6 +98,7 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
         streams,
         workers: IntrospectionClient::new(&node),
         writes: WriteClient::new(node.network.clone(), node.control.clone()),
+        admission: WriteAdmission::start(node.control.clone()),
         read_seconds: metrics::histogram!("tidemark_sql_read_seconds"),
         commit_seconds: metrics::histogram!("tidemark_sql_commit_seconds"),
         config,

@@ -13,6 +13,7 @@ use tidemark_timeline::{
     OracleValue, Pace,
 };
 
+use crate::backpressure::{ThrottleDescription, WriteLimits, WriteUsage};
 use crate::history::ArchiveStatus;
 use crate::load::{NodeCapacity, PartitionLoad, PartitionSize, ViewStatistics};
 use crate::operation::OperationDescription;
@@ -259,6 +260,8 @@ pub enum ControlRequest {
     },
     /// Replaces the witnesses without a majority of them.
     ResetWitnesses(RequestId),
+    /// Reports a node's writes, and returns its limits.
+    FetchWriteLimits(WriteUsage),
 }
 
 /// The answer to a [`ControlRequest`].
@@ -285,6 +288,8 @@ pub enum ControlResponse {
     },
     /// The name of the node at the probed address, or why none has answered.
     Probed(Result<String, String>),
+    /// The limits of the requesting node.
+    WriteLimits(WriteLimits),
 }
 
 /// The leader's view of a deployment.
@@ -304,6 +309,8 @@ pub struct ClusterDescription {
     pub operations: Vec<OperationDescription>,
     /// While publications have stalled for lack of a majority of the witnesses, those that have not stored the next cut.
     pub awaited_witnesses: Vec<String>,
+    /// The tables whose writers are limited.
+    pub throttles: Vec<ThrottleDescription>,
 }
 
 /// The last reports of one node.

@@ -6,6 +6,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+pub mod backpressure;
 pub mod control;
 pub mod history;
 pub mod load;

@@ -11,7 +11,8 @@ const MAX_SEED: u64 = 8;
 /// The longer schedules repeat one step for the sake of real processes. Here a further seed is cheaper.
 const MAX_STEP_COUNT: usize = 3;
 /// The bugs that cost only availability. For all others, only a wrong answer counts as a detection.
-const OUTAGE_BUGS: &[&str] = &["token-of-start-epoch", "unreachable-leader-stays", "both-lanes-disturbed"];
+const OUTAGE_BUGS: &[&str] =
+    &["token-of-start-epoch", "unreachable-leader-stays", "both-lanes-disturbed", "permanent-write-limit"];
 
 /// Each of these disables or weakens the fix of a fault that a release had.
 const DISABLED_FIXES: &[PlantedBug] = &[
@@ -22,6 +23,7 @@ const DISABLED_FIXES: &[PlantedBug] = &[
     PlantedBug { name: "token-of-start-epoch", faults: &[(Kill, CoordinatorLeader); 2] },
     PlantedBug { name: "deadline-by-elapsed-time", faults: &[(StalledPublication, CoordinatorLeader)] },
     PlantedBug { name: "unconfirmed-termination", faults: &[(PausedCommit, Frontend)] },
+    PlantedBug { name: "permanent-write-limit", faults: &[(OverloadedViews, UnreplicatedCompute)] },
     PlantedBug { name: "missed-existing-error", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "outage-as-running-time", faults: &[(QuorumLoss, CoordinatorLeader)] },
     PlantedBug { name: "unreachable-leader-stays", faults: &[(UnacceptedConnections, Ingest)] },

@@ -2,6 +2,7 @@
 
 use comfy_table::{Table, presets};
 use tidemark_catalog::metadata::Metadata;
+use tidemark_protocol::backpressure::ThrottleDescription;
 use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::operation::{OperationDescription, Subject};
 
@@ -12,7 +13,7 @@ use crate::witnesses::{describe_wait, format_names};
 /// The number of lagging views, of operations and of holds that are listed.
 const MAX_LISTED_ROWS: usize = 10;
 
-/// Prints the witnesses, the nodes, the lagging views, the operations and the oldest holds.
+/// Prints the witnesses, the nodes, the lagging views, the throttled tables, the operations and the oldest holds.
 pub async fn print_status(target: TargetOptions) -> anyhow::Result<()> {
     let (_, control) = target.connect().await?;
     let description = control.describe_cluster().await?;
@@ -27,6 +28,9 @@ pub async fn print_status(target: TargetOptions) -> anyhow::Result<()> {
         Some((lag.lag_ms, vec![name, lag.cause.format_description(&metadata)]))
     });
     print_oldest("Lagging views", &["name", "cause", "lag"], lagging.collect());
+
+    let throttles = description.throttles.iter().filter_map(|throttle| format_throttle(&metadata, throttle));
+    print_first_rows("Throttled tables", &["name", "limit", "backlog", "slowest views"], throttles.collect());
 
     let stopped = lag::list_stopped_replicas(&metadata, &control.get_summary()).into_iter().filter_map(|(id, node)| {
         Some(vec![metadata.catalog.get_item(id)?.name.to_string(), metadata.get_node(node)?.name.clone()])
@@ -79,6 +83,16 @@ fn list_nodes(metadata: &Metadata, description: &ClusterDescription) -> Vec<Vec<
     let mut rows: Vec<_> = rows.collect();
     rows.sort();
     rows
+}
+
+fn format_throttle(metadata: &Metadata, throttle: &ThrottleDescription) -> Option<Vec<String>> {
+    let find_name = |id| Some(metadata.catalog.get_item(id)?.name.to_string());
+    Some(vec![
+        find_name(throttle.table)?,
+        format!("{:.0} rows/s", throttle.rows_per_second),
+        format!("{} rows", throttle.backlog_row_count),
+        Vec::from_iter(throttle.views.iter().copied().filter_map(find_name).take(MAX_LISTED_ROWS)).join(" "),
+    ])
 }
 
 fn format_operation(metadata: &Metadata, operation: &OperationDescription) -> Option<Vec<String>> {

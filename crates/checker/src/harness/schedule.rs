@@ -115,6 +115,8 @@ pub enum FaultKind {
     ForeignDirectory,
     /// The changes of tables reach the unreplicated cluster 200 ms late, so that all its views lag.
     DelayedInputs,
+    /// A further table is written faster than its two views can process it, until backpressure has drained their backlog.
+    OverloadedViews,
     /// Views start to lag, and then the coordinators reach every node but each other.
     QuorumPartition,
     /// The other two coordinators are killed or paused for longer than a table retains its history.
@@ -255,7 +257,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[StaleMajority], &[Target::Ingest]);
     add_types(&[StaleCatalog], &[Target::CoordinatorLeader]);
     add_types(&[CoordinatorPartition, FrontendPartition, SlowNetwork, SlowProcessor], &[Target::Ingest]);
-    add_types(&[KillDuringHydration, DelayedInputs], &[Target::UnreplicatedCompute]);
+    add_types(&[KillDuringHydration, DelayedInputs, OverloadedViews], &[Target::UnreplicatedCompute]);
     add_types(&[KillWhileIdle], &[Target::CoordinatorLeader, Target::Ingest, Target::UnreplicatedCompute]);
     add_types(&[RefusedConnections, UnacceptedConnections], &[Target::CoordinatorLeader, Target::Ingest]);
     add_types(&[DuplicateProcess, DuplicateOfPausedProcess], &Target::ALL);

@@ -12,7 +12,7 @@ mod reader;
 mod report;
 mod restored;
 mod retained;
-mod schema;
+pub(crate) mod schema;
 mod session;
 mod subscriber;
 mod transactor;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use tidemark_catalog::CatalogOp;
 use tidemark_catalog::metadata::Metadata;
+use tidemark_protocol::backpressure::{WriteLimits, WriteUsage};
 use tidemark_protocol::control::{
     ClusterDescription, CommitDecision, CommitOutcome, ControlRequest, ControlResponse, LogStatus, Registration,
     Report, RequestId, WitnessReport,
@@ -386,6 +387,14 @@ impl ControlClient {
     pub async fn fetch_view_statistics(&self) -> Result<BTreeMap<CollectionId, ViewStatistics>, RpcError> {
         match self.call_leader(&ControlRequest::FetchViewStatistics).await? {
             ControlResponse::ViewStatistics(statistics) => Ok(statistics),
+            response => Err(build_protocol_error(&response)),
+        }
+    }
+
+    /// Reports this node's writes, and returns its limits.
+    pub(crate) async fn fetch_write_limits(&self, usage: WriteUsage) -> Result<WriteLimits, RpcError> {
+        match self.call_leader(&ControlRequest::FetchWriteLimits(usage)).await? {
+            ControlResponse::WriteLimits(limits) => Ok(limits),
             response => Err(build_protocol_error(&response)),
         }
     }

@@ -3,6 +3,7 @@
 //! Messages are handled in order, with one exception: consecutive queries are collected and then
 //! run concurrently (see [`pipeline`]). Output is sent once per `Sync` or simple query.
 
+mod admission;
 mod commands;
 mod computation;
 mod contention;

@@ -3,12 +3,12 @@
 //! Changes to rows and to the catalog stay in the session until the commit, which is one atomic step. Any error other
 //! than 40003 means that nothing was changed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_catalog::QualifiedName;
-use tidemark_client::ReadSnapshot;
+use tidemark_client::{ReadSnapshot, WritePermit};
 use tidemark_protocol::write::CommitRequest;
 use tidemark_query::Transaction;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, planted};
@@ -16,6 +16,7 @@ use tidemark_sql::plan::SessionCommand;
 use tokio::time::Instant;
 
 use super::Session;
+use super::admission::count_written_rows;
 use super::contention::ConflictedBlock;
 use super::failed_statements::FailedStatements;
 use super::pending_ddl::PendingDdl;
@@ -71,6 +72,8 @@ pub struct TransactionState {
     pub pending_ddl: Option<PendingDdl>,
     /// The earlier attempts of this transaction. Dropping it releases the reservation.
     pub(super) retried_block: Option<Box<ConflictedBlock>>,
+    /// The tables to which its writes have been admitted.
+    pub(super) permits: BTreeMap<CollectionId, WritePermit>,
     savepoints: Vec<Savepoint>,
 }
 
@@ -208,9 +211,14 @@ impl Session {
     /// Sends `request` to its logs, and waits until its commit is published.
     pub(super) async fn commit_request(&mut self, request: CommitRequest) -> SqlResult<()> {
         let start = Instant::now();
+        let (row_counts, permits) = (count_written_rows(&request), std::mem::take(&mut self.transaction.permits));
         let outcome = self.run_commit(|frontend, gate| {
             Box::pin(async move {
                 let timestamp = frontend.writes.commit_with_gate(request, Some(gate)).await?;
+                row_counts
+                    .into_iter()
+                    .for_each(|(table, row_count)| frontend.admission.record_commit(table, row_count));
+                drop(permits);
                 if !planted::is_active("ack-before-publication") {
                     frontend.node.control.wait_until_published(timestamp).await;
                 }

@@ -151,6 +151,7 @@ impl Session {
         formats: &Formats,
         position: Position,
     ) -> SqlResult<MutationResult> {
+        self.wait_for_admission(prepared).await?;
         let is_autocommit = self.transaction.block == Block::Implicit
             && self.transaction.is_fresh()
             && self.wait_and_test_last_statement(position).await?;

@@ -8,6 +8,7 @@ use tidemark_catalog::{
     Catalog, CatalogCondition, CatalogDependencies, CatalogOp, DEFAULT_ROLE, PhysicalPlan, StagePlan,
 };
 use tidemark_expr::{RelationExpr, RouteId};
+use tidemark_protocol::backpressure::{TableUsage, ThrottleDescription, WriteUsage};
 use tidemark_protocol::control::{CommitDecision, *};
 use tidemark_protocol::load::*;
 use tidemark_protocol::node::*;
@@ -255,6 +256,11 @@ fn control_messages_keep_their_bytes() {
         ControlRequest::FetchCuts { log: LogId(1), after: 2 },
         ControlRequest::Describe,
         ControlRequest::FetchViewStatistics,
+        ControlRequest::FetchWriteLimits(WriteUsage {
+            node: NODE,
+            sequence: 2,
+            tables: [(COLLECTION, TableUsage { row_count: 3, commit_count: 4, has_waited: true })].into(),
+        }),
         ControlRequest::AdvanceTimeline(1),
         ControlRequest::ReportLostCut { request_id, name: "n".into(), seen: 2, is_registered: true },
         ControlRequest::ProbeAddress("a".into()),
@@ -287,6 +293,7 @@ fn control_messages_keep_their_bytes() {
         ControlResponse::Probed(Err("e".into())),
         ControlResponse::Cuts(cuts),
         ControlResponse::Cuts(CutHistory::Compacted { through: 2 }),
+        ControlResponse::WriteLimits([(COLLECTION, 2.0)].into()),
         ControlResponse::ViewStatistics([(COLLECTION, build_statistics())].into()),
         ControlResponse::Description(Box::new(ClusterDescription {
             leader: NODE,
@@ -294,6 +301,13 @@ fn control_messages_keep_their_bytes() {
             published: 3,
             nodes,
             holds,
+            throttles: vec![ThrottleDescription {
+                table: COLLECTION,
+                views: vec![COLLECTION],
+                rows_per_second: 2.0,
+                backlog_row_count: 3,
+                duration_ms: 4,
+            }],
             operations: vec![OperationDescription {
                 subject: Subject::View(COLLECTION, 2),
                 cause: Cause::Drain,

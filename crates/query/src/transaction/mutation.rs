@@ -115,6 +115,11 @@ impl PreparedMutation {
             && self.query.get_system_relations().is_empty()
     }
 
+    /// Returns the table that the statement writes.
+    pub fn get_table(&self) -> &Arc<Item> {
+        &self.table
+    }
+
     /// Returns the first word of the statement, such as `INSERT`.
     pub fn get_command(&self) -> &'static str {
         match self.kind {

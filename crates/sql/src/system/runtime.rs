@@ -29,6 +29,10 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "kind text, reason text, name text, schema text, log int4, targets text, lane int4, state text, \
          waits_for text, waits_on text, cpu_seconds float8, transfer_bytes int8, memory_bytes int8",
     ),
+    declare_relation(
+        "tidemark.throttles",
+        "name text, schema text, view_name text, view_schema text, rows_per_second float8, backlog_rows int8, duration_ms int8",
+    ),
     declare_relation("tidemark.holds", "owner text, kind text, collection text, timestamp int8, age_ms int8, pid int4"),
     declare_relation("tidemark.memory", "node text, kind text, name text, schema text, bytes int8"),
     declare_relation(

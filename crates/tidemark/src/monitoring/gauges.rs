@@ -122,6 +122,13 @@ fn record_leader_state(control: &ControlClient, metadata: &Metadata, description
     }
     let unplaceable = description.operations.iter().filter(|operation| operation.is_unplaceable());
     gauge!("tidemark_unplaceable_replicas").set(unplaceable.count() as f64);
+    for throttle in &description.throttles {
+        let Some(table) = metadata.catalog.get_item(throttle.table).map(|item| item.name.to_string()) else { continue };
+        gauge!("tidemark_throttle_rows_per_second", "table" => table.clone()).set(throttle.rows_per_second);
+        for view in throttle.views.iter().filter_map(|view| metadata.catalog.get_item(*view)) {
+            gauge!("tidemark_throttling_view", "table" => table.clone(), "view" => view.name.to_string()).set(1);
+        }
+    }
     let mut oldest = BTreeMap::new();
     for hold in &description.holds {
         oldest.entry(&hold.kind).and_modify(|time| *time = hold.timestamp.min(*time)).or_insert(hold.timestamp);

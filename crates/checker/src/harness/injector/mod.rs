@@ -6,6 +6,7 @@ mod fork;
 mod history;
 mod identity;
 mod operations;
+mod overload;
 mod partitions;
 mod paused_commit;
 mod quorum;
@@ -154,6 +155,7 @@ impl Injector<'_> {
             }
             FaultKind::DamagedSpills => self.damage_spills().await?,
             FaultKind::FullHistoryDisks => self.fill_history_disks().await?,
+            FaultKind::OverloadedViews => self.overload_views().await?,
             FaultKind::Repartition => self.repartition_views().await?,
             FaultKind::RegainedLeadership => self.rotate_leadership().await?,
             FaultKind::OracleSkew => self.skew_oracle().await,

@@ -36,7 +36,7 @@ impl Injector<'_> {
 
     /// Repeats `sql` until its result `is_expected`. Another fault of the step can fail any statement, and a generation
     /// can wait for a transaction that is older than its predecessor.
-    async fn query_until(&self, sql: &str, is_expected: impl Fn(i64) -> bool) -> anyhow::Result<i64> {
+    pub(super) async fn query_until(&self, sql: &str, is_expected: impl Fn(i64) -> bool) -> anyhow::Result<i64> {
         let started_at = Instant::now();
         loop {
             match async { self.workload.connect(0, RECOVERY_TIMEOUT).await?.query_integer(sql).await }.await {
