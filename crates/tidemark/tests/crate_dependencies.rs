@@ -50,8 +50,9 @@ fn no_crate_has_a_forbidden_dependency() {
         |allowed: &[&str]| Vec::from_iter(all_crates.iter().copied().filter(|name| !allowed.contains(name)));
     workspace.assert_independent(&["repr", "bench", "checker", "conformance"], &all_crates);
     workspace.assert_independent(&["timeline", "runtime"], &list_except(&["repr"]));
+    workspace.assert_independent(&["columnar"], &list_except(&["repr", "expr"]));
     workspace.assert_independent(&["consensus"], &list_except(&["repr", "runtime"]));
-    workspace.assert_independent(&["timeline", "expr", "catalog", "sql", "store", "dataflow"], &["tokio"]);
+    workspace.assert_independent(&["timeline", "expr", "columnar", "catalog", "sql", "store", "dataflow"], &["tokio"]);
     workspace.assert_independent(&["catalog", "protocol", "client", "dataplane", "coordinator", "ingest"], &["sql"]);
     workspace.assert_independent(&["compute"], &["query"]);
     workspace.assert_independent(&["compute", "frontend"], &["consensus"]);
