@@ -25,3 +25,6 @@ decides nothing, as in `SELECT * FROM customers JOIN orders USING (cid) ORDER BY
 That was not tried, because the test of W72 expects 72000 for this form. The script is `add_column_ends_limit_over_join.py`.
 
 **Test.** `an_added_column_that_splits_no_group_and_breaks_no_tie_ends_no_subscription` (view_consistency).
+
+**Closed.** An added column is compared only between rows that agree in all columns before it, so it breaks no tie if those and the sort columns determine it. The analysis now
+asks that for each added column. The test of W72 expected 72000 for a table with a primary key, where the refusal was needless. It now expects the rows there, and 72000 for a table without a key.

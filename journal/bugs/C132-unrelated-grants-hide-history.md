@@ -19,3 +19,5 @@ is still refused the times before any change of its memberships, one of which ca
 The script is `unrelated_membership_hides_history.py`.
 
 **Test.** `grants_refuse_earlier_times_only_if_the_access_to_the_schema_can_have_changed` (view_consistency).
+
+**Closed** by the [versioned catalog](../decisions/versioned-catalog.md), which has the former memberships. The test is now `grants_refuse_a_resume_only_if_they_change_the_access_to_the_schema`.

@@ -1,6 +1,6 @@
 # C150: a large transaction with a failed statement does not commit beside frequent DDL
 
-**Open. Found by** the tester of W91's fix, of which it is a regression.
+**Found by** the tester of W91's fix, of which it is a regression.
 
 **How it shows.** An import of 500,000 rows skipped one malformed literal in a savepoint. With unrelated DDL every 0.2 s, all 8 attempts gave 40001.
 
@@ -20,3 +20,12 @@ W91's fix stays, because without it such a transaction can commit in no serial o
   the recorded conditions, `RequireRole`, and `RequireColumnCount` for each table. Other failures, and those after the transaction's own DDL, would keep `RequireVersion`.
 
 **Test.** An expected failure in `tests/known_issues`: `import_with_bad_row_never_commits.py`.
+
+## Fix
+
+The binder's read set survives an error, and can hold the negation of a privilege. The commit carries `RequireOutcome`, which applies the transaction's earlier DDL, those conditions
+and the failed or discarded operations to a copy of the catalog, and requires the same outcome. Persistent maps make that copy free.
+
+The whole catalog version is still required above 1 MiB of guards, and for a statement that failed in the binder after it had read the whole catalog, such as `DROP CLUSTER` of a missing cluster.
+
+**Test.** `a_transaction_with_rolled_back_statements_commits_beside_unrelated_ddl` (view_consistency) replaces the script.

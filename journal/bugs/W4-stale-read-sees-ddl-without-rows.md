@@ -61,3 +61,17 @@ that was newer than its timestamp, so no worker compared that with the view's si
 **Cost.** A field in the stored catalog and in the protocol. With drivers that describe a statement first, `SELECT * ... AS OF` before an `ADD COLUMN` must name its columns.
 
 **Tests.** The module `historical_catalogs`. One expectation of `as_of_refuses_only_the_queries_that_name_a_later_column` had the default, and now lacks the column.
+
+## With a versioned catalog
+
+A read now binds in [the catalog of its timestamp](../decisions/versioned-catalog.md), which replaces the times above. A client that never asked for a description gets the
+earlier columns instead of 72000.
+
+For times before an upgrade from a4d2dbe or 0efc66b, the log entries after the coordinators' last snapshot give exact versions. Before that, a read gives 72000 if it uses a
+column that those releases added, reads system relations, or finds a relation behind another schema of its path while some item identifier is missing from the catalog.
+
+**Two assumptions remain.** Gaps in the identifiers do not prove a drop, because a transaction reserves eight. Nearly every catalog has such gaps for schemas too, so a
+`$user` schema can have been dropped anywhere, and refusing for it would refuse every unqualified name under the default path. It counts only if it existed at the upgrade.
+And a backup by a32ec70 of a deployment that it upgraded directly from a4d2dbe has no time for that upgrade: its undated columns are recognized, and its undated drops are not.
+
+**Test.** `only_the_reads_that_depend_on_undated_ddl_are_refused` (disk_format).

@@ -19,3 +19,13 @@ all times up to the upgrade would destroy the retained history of every restored
 **Cost.** A new field in the stored catalog and in the protocol.
 
 **Test.** `definition_times::no_time_during_a_restore_is_readable_in_that_deployment_or_a_later_one` in `view_consistency`.
+
+## Restores by earlier releases
+
+The end of such a restore is unknown, but it has a bound. 0efc66b created the tables, loaded them, and only then created views and indexes and allowed other DDL. The upgrade
+therefore refuses the times from the first restored table to the first other item, or to the upgrade if there is none. That refuses some right answers, and gives no wrong one.
+
+a4d2dbe restored with ordinary DDL and writes, and left no mark. Its clients could read the partial tables while it ran, so `AS OF` returns what a strict read returned then.
+A second restore by 0efc66b or a32ec70 overwrote the creation times of the first, which leaves no evidence of that one.
+
+**Test.** `no_time_is_readable_at_which_an_undated_restore_can_have_been_loading` (disk_format). It edits two fields of 0efc66b's backup, because no fixture comes from a restored deployment.

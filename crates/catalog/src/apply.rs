@@ -9,6 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{ClusterId, CollectionId, Column, Row, SqlError, SqlResult, SqlState, Timestamp};
 
+use crate::history::ObjectVersion;
 use crate::*;
 
 /// The schemas that hold system relations.
@@ -148,7 +149,7 @@ pub enum CatalogOp {
         /// Whether they are granted rather than revoked.
         is_granted: bool,
     },
-    /// Fails with 40001 unless the catalog has this version. Only logs of format 1 contain it.
+    /// Fails with 40001 unless the catalog has this version.
     RequireVersion(u64),
     /// Grants or revokes membership in a role.
     SetMembership {
@@ -212,6 +213,25 @@ pub enum CatalogOp {
     },
     /// Fails unless a fact that the binder read still holds.
     Require(CatalogCondition),
+    /// Fails with 40001 unless `operations` would have the outcome that a rolled-back statement has seen.
+    RequireOutcome {
+        /// They are applied only to a copy of the catalog.
+        operations: Vec<CatalogOp>,
+        /// The index and the error of the first that fails, or `None` if all succeed.
+        failure: Option<(usize, SqlState)>,
+    },
+    /// Evicts the versions that ended at or before `since`. It changes no object and no catalog version.
+    CompactHistory {
+        /// The oldest hold.
+        since: Timestamp,
+    },
+    /// See [`Catalog::plan_history_upgrade`].
+    UpgradeHistory {
+        /// Earlier DDL has no stored time.
+        dated_from: Timestamp,
+        /// No DDL is later.
+        stored_at: Timestamp,
+    },
 }
 
 /// The object of a privilege.
@@ -241,10 +261,6 @@ pub struct RoleOptions {
 impl Catalog {
     /// Applies all of `operations` at `timestamp`, or none of them if one fails.
     pub fn apply_all(&mut self, operations: &[CatalogOp], timestamp: Timestamp) -> SqlResult<()> {
-        // A guard changes nothing, so one operation behind guards is atomic without a copy of the catalog.
-        if operations.iter().rev().skip(1).all(CatalogOp::is_guard) {
-            return operations.iter().try_for_each(|operation| self.apply(operation, timestamp));
-        }
         let mut next = self.clone();
         operations.iter().try_for_each(|operation| next.apply(operation, timestamp))?;
         *self = next;
@@ -260,15 +276,26 @@ impl Catalog {
                 | CatalogOp::CreateCluster { .. }
                 | CatalogOp::RequireRole(_)
                 | CatalogOp::Require(_)
+                | CatalogOp::CompactHistory { .. }
+                | CatalogOp::UpgradeHistory { .. }
         ) {
             self.check_no_restore()?;
         }
         let may_invalidate_writes = self.may_invalidate_writes(operation);
         let is_skipped = self.is_skipped(operation);
-        let changes_schema_access = self.changes_schema_access(operation);
         match operation {
             CatalogOp::Restore { backup_timestamp, step } => {
-                self.apply_restore_step(*backup_timestamp, step, timestamp)?
+                self.apply_restore_step(*backup_timestamp, step, timestamp)?;
+                self.history.advance_to(timestamp);
+            }
+            CatalogOp::RequireOutcome { operations, failure } => return self.check_outcome(operations, *failure),
+            CatalogOp::CompactHistory { since } => {
+                self.history.evict_versions(*since);
+                return Ok(());
+            }
+            CatalogOp::UpgradeHistory { dated_from, stored_at } => {
+                self.upgrade_history(*dated_from, *stored_at);
+                return Ok(());
             }
             CatalogOp::RequireRole(user) => return self.check_role_exists(user),
             CatalogOp::Require(condition) => return self.check_condition(condition),
@@ -323,57 +350,39 @@ impl Catalog {
                 self.drop_items(ids.iter().copied().collect(), *cascade, timestamp)?;
             }
             CatalogOp::AddColumn { table, column, default, existing_value } => {
-                self.add_column(*table, column, default, existing_value, timestamp)?;
+                self.alter_item(*table, timestamp, |item| {
+                    add_column(item, column, default, existing_value, timestamp)
+                })?;
             }
             CatalogOp::SetRetainHistory { id, retain_history_ms } => {
-                let item = self.modify_item(*id)?;
-                let was_retained = item.get_retain_history_ms() > 0;
-                match &mut item.kind {
-                    ItemKind::Table(table) => table.retain_history_ms = *retain_history_ms,
-                    ItemKind::MaterializedView(view) => view.retain_history_ms = *retain_history_ms,
-                    _ => return Err(SqlError::internal(format!("item {id} is not a collection"))),
-                }
-                if !was_retained {
-                    item.retention_start = timestamp;
-                }
+                self.alter_item(*id, timestamp, |item| set_retention(item, *retain_history_ms, timestamp))?;
             }
-            CatalogOp::SetPartitionCount { id, partition_count } => match &mut self.modify_item(*id)?.kind {
-                ItemKind::MaterializedView(view) => view.partition_count = *partition_count,
-                _ => return Err(SqlError::internal(format!("item {id} is not a materialized view"))),
-            },
-            CatalogOp::CreateSchema { name, owner, .. } => self.create_schema(name, owner)?,
+            CatalogOp::SetPartitionCount { id, partition_count } => {
+                self.alter_item(*id, timestamp, |item| set_partition_count(item, *partition_count))?;
+            }
+            CatalogOp::CreateSchema { name, owner, .. } => self.create_schema(name, owner, timestamp)?,
             CatalogOp::DropSchema { name, cascade } => self.drop_schema(name, *cascade, timestamp)?,
             CatalogOp::CreateCluster { name, replication_factor, .. } => {
-                self.create_cluster(name, *replication_factor)?;
+                self.create_cluster(name, *replication_factor, timestamp)?;
             }
             CatalogOp::AlterCluster { id, replication_factor } => {
                 check_replication_factor(*replication_factor)?;
-                let cluster = self.clusters.get_mut(id).ok_or_else(|| build_dropped_cluster_error(*id))?;
-                cluster.replication_factor = *replication_factor;
+                let cluster = self.clusters.get(id).ok_or_else(|| build_dropped_cluster_error(*id))?;
+                let cluster = Cluster { replication_factor: *replication_factor, ..cluster.clone() };
+                self.write_version(ObjectVersion::Cluster(*id, Some(cluster)), timestamp);
             }
             CatalogOp::DropCluster { id, cascade } => self.drop_cluster(*id, *cascade, timestamp)?,
-            CatalogOp::CreateRole { name, options } => self.create_role(name, options)?,
-            CatalogOp::AlterRole { name, options } => self.alter_role(name, options)?,
+            CatalogOp::CreateRole { name, options } => self.create_role(name, options, timestamp)?,
+            CatalogOp::AlterRole { name, options } => self.alter_role(name, options, timestamp)?,
             CatalogOp::DropRole { name } => self.drop_role(name, timestamp)?,
             CatalogOp::SetPrivileges { target, grantee, privileges, is_granted } => {
-                self.set_privileges(target, grantee, privileges, *is_granted)?;
+                self.set_privileges(target, grantee, privileges, *is_granted, timestamp)?;
             }
-            CatalogOp::SetMembership { role, member, is_granted } => self.set_membership(role, member, *is_granted)?,
-        }
-        if let CatalogOp::AddColumn { table: id, .. } | CatalogOp::SetRetainHistory { id, .. } = operation {
-            let item = self.require_item(*id)?;
-            if let Some(table) = item.as_table() {
-                self.modify_item(*id)?.create_sql = format::format_create_table(item, table);
+            CatalogOp::SetMembership { role, member, is_granted } => {
+                self.set_membership(role, member, *is_granted, timestamp)?
             }
         }
         self.version += 1;
-        self.record_privilege_change(operation);
-        if !is_skipped {
-            self.record_change_time(operation, timestamp);
-        }
-        if changes_schema_access {
-            self.record_access_time(operation, timestamp);
-        }
         if may_invalidate_writes {
             self.last_invalidation_version = self.version;
         }
@@ -418,11 +427,6 @@ impl Catalog {
         self.items.get_mut(&id).map(Arc::make_mut).ok_or_else(|| build_dropped_item_error(id))
     }
 
-    fn modify_schema(&mut self, name: &str) -> SqlResult<&mut Schema> {
-        self.require_schema(name)?;
-        Ok(Arc::make_mut(self.schemas.get_mut(name).expect("the schema exists")))
-    }
-
     pub(crate) fn modify_role(&mut self, name: &str) -> SqlResult<&mut Role> {
         self.require_role(name)?;
         Ok(Arc::make_mut(self.roles.get_mut(name).expect("the role exists")))
@@ -433,7 +437,41 @@ impl Catalog {
         self.next_oid - 1
     }
 
-    pub(crate) fn create_item(&mut self, item: Item) -> SqlResult<()> {
+    fn create_item(&mut self, item: Item) -> SqlResult<()> {
+        self.check_new_item(&item)?;
+        self.next_item_id = self.next_item_id.max(item.id.0 + 1);
+        let timestamp = item.created_at;
+        self.write_version(ObjectVersion::Item(item.id, Some(Arc::new(item))), timestamp);
+        Ok(())
+    }
+
+    /// Gives the item `id` the version that `change` makes of a copy.
+    fn alter_item(
+        &mut self,
+        id: CollectionId,
+        timestamp: Timestamp,
+        change: impl FnOnce(&mut Item) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        let mut item = Item::clone(self.require_item(id)?);
+        change(&mut item)?;
+        if let Some(table) = item.as_table() {
+            item.create_sql = format_create_table(&item, table);
+        }
+        self.write_version(ObjectVersion::Item(id, Some(Arc::new(item))), timestamp);
+        Ok(())
+    }
+
+    /// Gives the role `name` the version that `change` makes of a copy, if that differs.
+    fn change_role(&mut self, name: &str, timestamp: Timestamp, change: impl FnOnce(&mut Role)) -> SqlResult<()> {
+        let mut role = self.require_role(name)?.clone();
+        change(&mut role);
+        if self.get_role(name) != Some(&role) {
+            self.write_version(ObjectVersion::Role(name.to_owned(), Some(Arc::new(role))), timestamp);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_new_item(&self, item: &Item) -> SqlResult<()> {
         if self.require_schema(&item.name.schema)?.items.contains_key(&item.name.item) {
             let message = format!("relation \"{}\" already exists", item.name.item);
             return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message));
@@ -445,15 +483,10 @@ impl Catalog {
         }
         match &item.kind {
             ItemKind::MaterializedView(view) if !self.clusters.contains_key(&view.cluster) => {
-                return Err(build_dropped_cluster_error(view.cluster));
+                Err(build_dropped_cluster_error(view.cluster))
             }
-            ItemKind::Index(index) => Arc::make_mut(self.indexes.entry(index.on).or_default()).push(item.id),
-            _ => {}
+            _ => Ok(()),
         }
-        self.modify_schema(&item.name.schema)?.items.insert(item.name.item.clone(), item.id);
-        self.next_item_id = self.next_item_id.max(item.id.0 + 1);
-        self.items.insert(item.id, Arc::new(item));
-        Ok(())
     }
 
     fn replace_item(&mut self, old_id: CollectionId, new: Item) -> SqlResult<()> {
@@ -475,15 +508,8 @@ impl Catalog {
             }
             ids.insert(item.id);
         }
-        for id in ids {
-            let Some(item) = self.items.remove(&id) else { continue };
-            self.modify_schema(&item.name.schema)?.items.remove(&item.name.item);
-            self.record_drop_time(&item.name, timestamp);
-            self.indexes.remove(&id);
-            if let Some(indexes) = item.as_index().and_then(|index| self.indexes.get_mut(&index.on)) {
-                Arc::make_mut(indexes).retain(|index| *index != id);
-            }
-        }
+        ids.retain(|id| self.items.contains_key(id));
+        ids.into_iter().for_each(|id| self.write_version(ObjectVersion::Item(id, None), timestamp));
         Ok(())
     }
 
@@ -501,56 +527,33 @@ impl Catalog {
         }
     }
 
-    fn add_column(
-        &mut self,
-        id: CollectionId,
-        column: &Column,
-        default: &Option<StoredExpr>,
-        existing_value: &Row,
-        timestamp: Timestamp,
-    ) -> SqlResult<()> {
-        let item = self.modify_item(id)?;
-        if item.list_visible_columns().any(|(_, existing)| existing.name == column.name) {
-            let message = format!("column \"{}\" of relation \"{}\" already exists", column.name, item.name.item);
-            return Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message));
-        }
-        check_column_count(item.get_columns().len() + 1)?;
-        let ItemKind::Table(table) = &mut item.kind else {
-            return Err(SqlError::internal(format!("item {id} is not a table")));
-        };
-        table.columns.push(column.clone());
-        table.defaults.push(default.clone());
-        table.column_timestamps.push(timestamp);
-        table.padding = Row::pack(table.padding.iter().chain(existing_value.iter()));
-        Ok(())
-    }
-
-    fn create_schema(&mut self, name: &str, owner: &str) -> SqlResult<()> {
+    fn create_schema(&mut self, name: &str, owner: &str, timestamp: Timestamp) -> SqlResult<()> {
         if self.schemas.contains_key(name) || SYSTEM_SCHEMAS.contains(&name) {
             return Err(SqlError::new(SqlState::DUPLICATE_SCHEMA, format!("schema \"{name}\" already exists")));
         }
         self.require_role(owner)?;
         let schema =
-            Schema { oid: self.allocate_oid(), owner: owner.to_owned(), grants: Grants::new(), items: BTreeMap::new() };
-        self.schemas.insert(name.to_owned(), Arc::new(schema));
+            Schema { oid: self.allocate_oid(), owner: owner.to_owned(), grants: Grants::new(), items: OrdMap::new() };
+        self.write_version(ObjectVersion::Schema(name.to_owned(), Some(Arc::new(schema))), timestamp);
         Ok(())
     }
 
     fn drop_schema(&mut self, name: &str, cascade: bool, timestamp: Timestamp) -> SqlResult<()> {
         let ids = self.require_schema(name)?.items.values().copied().collect();
         self.drop_contents(&format!("schema {name}"), ids, cascade, timestamp)?;
-        self.schemas.remove(name);
+        self.write_version(ObjectVersion::Schema(name.to_owned(), None), timestamp);
         Ok(())
     }
 
-    pub(crate) fn create_cluster(&mut self, name: &str, replication_factor: u32) -> SqlResult<()> {
+    fn create_cluster(&mut self, name: &str, replication_factor: u32, timestamp: Timestamp) -> SqlResult<()> {
         if self.find_cluster(name).is_some() {
             return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, format!("cluster \"{name}\" already exists")));
         }
         check_replication_factor(replication_factor)?;
         let id = ClusterId(self.next_cluster_id);
         self.next_cluster_id += 1;
-        self.clusters.insert(id, Cluster { id, name: name.to_owned(), replication_factor });
+        let cluster = Cluster { id, name: name.to_owned(), replication_factor };
+        self.write_version(ObjectVersion::Cluster(id, Some(cluster)), timestamp);
         Ok(())
     }
 
@@ -563,11 +566,11 @@ impl Catalog {
             cascade,
             timestamp,
         )?;
-        self.clusters.remove(&id);
+        self.write_version(ObjectVersion::Cluster(id, None), timestamp);
         Ok(())
     }
 
-    fn create_role(&mut self, name: &str, options: &RoleOptions) -> SqlResult<()> {
+    fn create_role(&mut self, name: &str, options: &RoleOptions, timestamp: Timestamp) -> SqlResult<()> {
         if self.roles.contains_key(name) || name == PUBLIC_ROLE {
             return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, format!("role \"{name}\" already exists")));
         }
@@ -579,22 +582,22 @@ impl Catalog {
             is_password_removed: options.removes_password,
             member_of: BTreeSet::new(),
         };
-        self.roles.insert(name.to_owned(), Arc::new(role));
+        self.write_version(ObjectVersion::Role(name.to_owned(), Some(Arc::new(role))), timestamp);
         Ok(())
     }
 
-    fn alter_role(&mut self, name: &str, options: &RoleOptions) -> SqlResult<()> {
+    fn alter_role(&mut self, name: &str, options: &RoleOptions, timestamp: Timestamp) -> SqlResult<()> {
         if name != DEFAULT_ROLE || options.is_superuser == Some(false) {
             check_user_defined_role(name)?;
         }
-        let role = self.modify_role(name)?;
-        role.can_login = options.can_login.unwrap_or(role.can_login);
-        role.is_superuser = options.is_superuser.unwrap_or(role.is_superuser);
-        if options.password_verifier.is_some() || options.removes_password {
-            role.password_verifier.clone_from(&options.password_verifier);
-            role.is_password_removed = options.removes_password;
-        }
-        Ok(())
+        self.change_role(name, timestamp, |role| {
+            role.can_login = options.can_login.unwrap_or(role.can_login);
+            role.is_superuser = options.is_superuser.unwrap_or(role.is_superuser);
+            if options.password_verifier.is_some() || options.removes_password {
+                role.password_verifier.clone_from(&options.password_verifier);
+                role.is_password_removed = options.removes_password;
+            }
+        })
     }
 
     fn drop_role(&mut self, name: &str, timestamp: Timestamp) -> SqlResult<()> {
@@ -607,18 +610,17 @@ impl Catalog {
             return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
                 .with_detail(format!("owner of {owned}")));
         }
-        self.roles.remove(name);
         let members = self.roles.iter().filter(|(_, role)| role.member_of.contains(name));
         for member in Vec::from_iter(members.map(|(member, _)| member.clone())) {
-            self.modify_role(&member)?.member_of.remove(name);
-            self.record_role_time(&member, timestamp);
+            self.set_membership(name, &member, false, timestamp)?;
         }
-        for item in self.items.values_mut().filter(|item| item.grants.contains_key(name)) {
-            Arc::make_mut(item).grants.remove(name);
+        let items =
+            self.list_items().filter(|item| item.grants.contains_key(name)).map(|item| GrantTarget::Item(item.id));
+        let schemas = self.list_schemas().filter(|(_, schema)| schema.grants.contains_key(name));
+        for target in Vec::from_iter(items.chain(schemas.map(|(schema, _)| GrantTarget::Schema(schema.to_owned())))) {
+            self.write_version(ObjectVersion::Grant(target, name.to_owned(), BTreeSet::new()), timestamp);
         }
-        for schema in self.schemas.values_mut().filter(|schema| schema.grants.contains_key(name)) {
-            Arc::make_mut(schema).grants.remove(name);
-        }
+        self.write_version(ObjectVersion::Role(name.to_owned(), None), timestamp);
         Ok(())
     }
 
@@ -628,34 +630,76 @@ impl Catalog {
         grantee: &str,
         privileges: &BTreeSet<Privilege>,
         is_granted: bool,
+        timestamp: Timestamp,
     ) -> SqlResult<()> {
         if grantee != PUBLIC_ROLE {
             self.require_role(grantee)?;
         }
         let grants = match target {
-            GrantTarget::Item(id) => &mut self.modify_item(*id)?.grants,
-            GrantTarget::Schema(name) => &mut self.modify_schema(name)?.grants,
+            GrantTarget::Item(id) => &self.require_item(*id)?.grants,
+            GrantTarget::Schema(name) => &self.require_schema(name)?.grants,
         };
-        let current = grants.remove(grantee).unwrap_or_default();
+        let current = grants.get(grantee).cloned().unwrap_or_default();
         let next = if is_granted { &current | privileges } else { &current - privileges };
-        if !next.is_empty() {
-            grants.insert(grantee.to_owned(), next);
+        if next != current {
+            self.write_version(ObjectVersion::Grant(target.clone(), grantee.to_owned(), next), timestamp);
         }
         Ok(())
     }
 
-    fn set_membership(&mut self, role: &str, member: &str, is_granted: bool) -> SqlResult<()> {
+    fn set_membership(&mut self, role: &str, member: &str, is_granted: bool, timestamp: Timestamp) -> SqlResult<()> {
         self.require_role(role)?;
-        if !is_granted {
-            self.modify_role(member)?.member_of.remove(role);
-        } else if self.list_inherited_roles(role).contains(member) {
+        if is_granted && self.list_inherited_roles(role).contains(member) {
             let message = format!("role \"{role}\" is a member of role \"{member}\"");
             return Err(SqlError::new(SqlState(*b"0LP01"), message));
-        } else {
-            self.modify_role(member)?.member_of.insert(role.to_owned());
         }
-        Ok(())
+        self.change_role(member, timestamp, |member| {
+            member.member_of.remove(role);
+            member.member_of.extend(is_granted.then(|| role.to_owned()));
+        })
     }
+}
+
+fn add_column(
+    item: &mut Item,
+    column: &Column,
+    default: &Option<StoredExpr>,
+    existing_value: &Row,
+    timestamp: Timestamp,
+) -> SqlResult<()> {
+    if item.list_visible_columns().any(|(_, existing)| existing.name == column.name) {
+        let message = format!("column \"{}\" of relation \"{}\" already exists", column.name, item.name.item);
+        return Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message));
+    }
+    check_column_count(item.get_columns().len() + 1)?;
+    let ItemKind::Table(table) = &mut item.kind else {
+        return Err(SqlError::internal(format!("item {} is not a table", item.id)));
+    };
+    table.columns.push(column.clone());
+    table.defaults.push(default.clone());
+    table.column_timestamps.push(timestamp);
+    table.padding = Row::pack(table.padding.iter().chain(existing_value.iter()));
+    Ok(())
+}
+
+fn set_retention(item: &mut Item, retain_history_ms: u64, timestamp: Timestamp) -> SqlResult<()> {
+    if item.get_retain_history_ms() == 0 {
+        item.retention_start = timestamp;
+    }
+    match &mut item.kind {
+        ItemKind::Table(table) => table.retain_history_ms = retain_history_ms,
+        ItemKind::MaterializedView(view) => view.retain_history_ms = retain_history_ms,
+        _ => return Err(SqlError::internal(format!("item {} is not a collection", item.id))),
+    }
+    Ok(())
+}
+
+fn set_partition_count(item: &mut Item, partition_count: Option<u32>) -> SqlResult<()> {
+    let ItemKind::MaterializedView(view) = &mut item.kind else {
+        return Err(SqlError::internal(format!("item {} is not a materialized view", item.id)));
+    };
+    view.partition_count = partition_count;
+    Ok(())
 }
 
 /// Fails if a relation of `column_count` columns exceeds [`MAX_COLUMN_COUNT`].

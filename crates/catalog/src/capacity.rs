@@ -47,7 +47,7 @@ impl CatalogCapacity {
             let is_restore = operations.iter().all(|operation| matches!(operation, CatalogOp::Restore { .. }));
             let limit = if is_restore { MAX_RESTORED_CATALOG_BYTES } else { MAX_CATALOG_BYTES };
             let known_bytes = self.max_bytes.filter(|max_bytes| self.is_exact || max_bytes + added_bytes <= limit);
-            let byte_count = known_bytes.unwrap_or_else(|| count_message_bytes(catalog));
+            let byte_count = known_bytes.unwrap_or_else(|| count_message_bytes(&catalog.without_history()));
             if byte_count + added_bytes > limit {
                 *self = Self { max_bytes: Some(byte_count), is_exact: true };
                 let message =

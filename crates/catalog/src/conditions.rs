@@ -1,13 +1,13 @@
-//! The facts of a catalog that decide whether a DDL statement is permitted, and what it does.
+//! The facts of a catalog that decide whether a statement is permitted, and what it does.
 //!
-//! The binder records them, and [`CatalogOp::Require`] makes the cut that commits the statement check them again. A
-//! transaction therefore commits only if each statement would have the same effect at the commit timestamp.
+//! The binder records them in a [`CatalogReadSet`]. For DDL, [`CatalogOp::Require`] makes the cut that commits the statement
+//! check them again. A transaction therefore commits only if each statement would have the same effect at the commit timestamp.
 
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use crate::*;
 
-/// A fact that a DDL statement depends on. Roles are names, because [`CatalogOp::RequireRole`] precedes all conditions.
+/// A fact that a statement depends on. Roles are names, because [`CatalogOp::RequireRole`] precedes all conditions.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the comment of each variant describes its fields")]
 pub enum CatalogCondition {
@@ -35,6 +35,36 @@ pub enum CatalogCondition {
     Relations { scope: RelationScope, ids: BTreeSet<CollectionId> },
     /// This many restores have started. A restore reassigns the identifiers that a transaction has reserved.
     RestoreCount(u32),
+    /// The result of [`Catalog::search_item`].
+    SearchResult { user: String, schemas: Vec<String>, name: String, id: Option<CollectionId> },
+    /// The object identifier of the schema `name`, if it exists.
+    SchemaOid { name: String, oid: Option<u32> },
+    /// The result of [`Catalog::list_hidden_tables`].
+    HiddenTables { user: String, id: CollectionId, tables: Vec<CollectionId> },
+    /// This item has not been dropped or replaced.
+    ItemExists(CollectionId),
+    /// `table` has this many columns.
+    ColumnCount { table: CollectionId, column_count: usize },
+    /// This condition does not hold.
+    Not(Box<CatalogCondition>),
+}
+
+impl CatalogCondition {
+    /// Returns the item that the lookup of a relation name has found.
+    pub(crate) fn get_found_item(&self) -> Option<CollectionId> {
+        match self {
+            Self::ItemName { id, .. } | Self::SearchResult { id, .. } => *id,
+            _ => None,
+        }
+    }
+
+    /// Returns the schema of a fact that the binder folds to a constant.
+    pub(crate) fn get_schema(&self) -> Option<&str> {
+        match self {
+            Self::SearchableSchema { schema: name, .. } | Self::SchemaOid { name, .. } => Some(name),
+            _ => None,
+        }
+    }
 }
 
 /// A set of relations that a statement affects without naming each.
@@ -49,6 +79,15 @@ pub enum RelationScope {
 }
 
 impl Catalog {
+    /// If `condition` is the lookup of a relation name, returns the item that it finds in this catalog.
+    pub(crate) fn repeat_lookup(&self, condition: &CatalogCondition) -> Option<&Arc<Item>> {
+        match condition {
+            CatalogCondition::ItemName { name, .. } => self.find_item(&name.schema, &name.item),
+            CatalogCondition::SearchResult { user, schemas, name, .. } => self.search_item(user, schemas, name),
+            _ => None,
+        }
+    }
+
     /// Returns the condition that `name` keeps its present meaning.
     pub fn build_name_condition(&self, name: QualifiedName) -> CatalogCondition {
         CatalogCondition::ItemName { id: self.find_item(&name.schema, &name.item).map(|item| item.id), name }
@@ -93,7 +132,7 @@ impl Catalog {
     }
 
     /// Fails with 42501 if `condition` is a privilege that was lost, and with 40001 if another one does not hold.
-    pub(crate) fn check_condition(&self, condition: &CatalogCondition) -> SqlResult<()> {
+    pub fn check_condition(&self, condition: &CatalogCondition) -> SqlResult<()> {
         use CatalogCondition::*;
         match condition {
             ItemName { name, id } => {
@@ -123,6 +162,23 @@ impl Catalog {
                 Some(id) => check_unchanged(false, "relation", &self.require_item(*id)?.name),
                 None => Ok(()),
             },
+            SearchResult { name, id, .. } => {
+                check_unchanged(self.repeat_lookup(condition).map(|item| item.id) == *id, "relation", name)
+            }
+            SchemaOid { name, oid } => {
+                check_unchanged(self.get_schema(name).map(|schema| schema.oid) == *oid, "schema", name)
+            }
+            HiddenTables { user, id, tables } => {
+                check_unchanged(self.list_hidden_tables(user, *id) == *tables, "a privilege of role", user)
+            }
+            ItemExists(id) if self.items.contains_key(id) => Ok(()),
+            ItemExists(id) => {
+                let message = format!("the relation with id {id} was dropped or replaced during the transaction");
+                Err(SqlError::new(SqlState::UNDEFINED_TABLE, message))
+            }
+            ColumnCount { table, column_count } => self.check_no_added_column(*table, *column_count),
+            Not(negated) if self.check_condition(negated).is_err() => Ok(()),
+            Not(_) => Err(build_concurrent_ddl_error("a privilege was granted")),
             RestoreCount(count) if *count == self.restores.count => Ok(()),
             RestoreCount(_) => Err(build_concurrent_ddl_error("a backup was restored")),
         }

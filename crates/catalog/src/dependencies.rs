@@ -13,39 +13,24 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
+use tidemark_repr::{SqlError, SqlResult, SqlState};
 
-use crate::{Catalog, CatalogCondition, CatalogOp, QualifiedName};
+use crate::{Catalog, CatalogCondition, CatalogOp};
 
 /// What a transaction needs from the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CatalogDependencies {
-    /// The tables and views that the transaction read or wrote.
-    pub relations: Vec<CollectionId>,
+    /// The facts that its statements have read. The first that fails decides the error.
+    pub conditions: Vec<CatalogCondition>,
     /// Whether it loads rows of a backup, which must not replace what is written after the restore.
     pub is_restore: bool,
     /// The catalog version of its plan, if the oracle has not confirmed that it was current.
     pub plan_version: Option<u64>,
-    /// The tables that it read, each with the number of columns that it saw.
-    pub column_counts: Vec<(CollectionId, usize)>,
-    /// The facts without which another relation would hide one that it named.
-    pub name_conditions: Vec<CatalogCondition>,
     /// Its DDL, which the cut that commits its rows applies.
     pub operations: Vec<CatalogOp>,
 }
 
 impl CatalogDependencies {
-    /// Requires that the search path of `user` still skips `names`, for the reason that it has in the committed `catalog`.
-    pub fn add_skipped_names(&mut self, names: impl IntoIterator<Item = QualifiedName>, user: &str, catalog: &Catalog) {
-        self.name_conditions.extend(names.into_iter().map(|name| {
-            if catalog.find_item(&name.schema, &name.item).is_none() || catalog.may_search_schema(user, &name.schema) {
-                // If it exists, the transaction has dropped it.
-                return catalog.build_name_condition(name);
-            }
-            CatalogCondition::SearchableSchema { user: user.to_owned(), schema: name.schema, is_searchable: false }
-        }));
-    }
-
     /// Checks the dependencies, and returns what a commit would make of `catalog`.
     pub fn predict_catalog<'a>(&self, catalog: &'a Catalog) -> SqlResult<Cow<'a, Catalog>> {
         self.check_catalog(catalog)?;
@@ -60,16 +45,12 @@ impl CatalogDependencies {
         if let Some(version) = self.plan_version {
             catalog.check_plan_version(version)?;
         }
-        if let Some(id) = self.relations.iter().find(|id| catalog.get_item(**id).is_none()) {
-            let message = format!("the relation with id {id} was dropped or replaced during the transaction");
-            return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message));
-        }
+        self.conditions.iter().try_for_each(|condition| catalog.check_condition(condition))?;
         if self.is_restore && catalog.check_no_restore().is_ok() {
             let message = "another process has finished the restore";
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
         }
-        self.name_conditions.iter().try_for_each(|condition| catalog.check_condition(condition))?;
-        self.column_counts.iter().try_for_each(|(table, count)| catalog.check_no_added_column(*table, *count))
+        Ok(())
     }
 }
 

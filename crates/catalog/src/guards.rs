@@ -17,6 +17,7 @@ impl CatalogOp {
                 | Self::RequireRole(_)
                 | Self::RequireColumnCount { .. }
                 | Self::RequireReaders { .. }
+                | Self::RequireOutcome { .. }
         )
     }
 }
@@ -52,6 +53,19 @@ impl Catalog {
     fn list_readers(&self, table: CollectionId) -> impl Iterator<Item = CollectionId> {
         let views = self.items.range(table..).filter_map(|(id, item)| Some((*id, item.as_materialized_view()?)));
         views.filter(move |(_, view)| view.plan.list_collections().contains(&table)).map(|(id, _)| id)
+    }
+
+    pub(crate) fn check_outcome(&self, operations: &[CatalogOp], failure: Option<(usize, SqlState)>) -> SqlResult<()> {
+        if self.find_failure(operations).map(|(index, error)| (index, error.state)) == failure {
+            return Ok(());
+        }
+        Err(build_concurrent_ddl_error("an object that a rolled-back statement uses changed"))
+    }
+
+    /// Applies `operations` to a copy, and returns the index and the error of the first that fails.
+    pub fn find_failure(&self, operations: &[CatalogOp]) -> Option<(usize, SqlError)> {
+        let mut copy = self.clone();
+        operations.iter().enumerate().find_map(|(index, operation)| Some((index, copy.apply(operation, 0).err()?)))
     }
 
     pub(crate) fn check_no_added_column(&self, table: CollectionId, column_count: usize) -> SqlResult<()> {

@@ -121,6 +121,11 @@ pub struct Table {
 }
 
 impl Table {
+    /// Returns the number of columns that `CREATE TABLE` defined.
+    pub fn count_original_columns(&self) -> usize {
+        self.columns.len() - self.padding.count_columns()
+    }
+
     /// Returns the value of every column in `row`, which may predate some of them.
     pub fn unpack_padded_row<'a>(&'a self, row: &'a RowRef) -> Vec<Datum<'a>> {
         let mut datums = Vec::from_iter(row.iter());
@@ -250,6 +255,11 @@ impl Item {
         }
     }
 
+    /// Returns whether the item is a view that is not materialized.
+    pub fn is_plain_view(&self) -> bool {
+        matches!(self.kind, ItemKind::View(_))
+    }
+
     /// Returns whether the item stores rows: a table or a materialized view.
     pub fn is_collection(&self) -> bool {
         matches!(self.kind, ItemKind::Table(_) | ItemKind::MaterializedView(_))
@@ -321,7 +331,7 @@ pub struct Schema {
     /// The privileges of other roles.
     pub grants: Grants,
     /// The items by name.
-    pub items: BTreeMap<String, CollectionId>,
+    pub items: imbl::OrdMap<String, CollectionId>,
 }
 
 /// A pool of compute workers.

@@ -9,23 +9,22 @@
 mod apply;
 mod archives;
 mod capacity;
-mod change_times;
 mod collection_graph;
 mod conditions;
 mod copies;
 pub mod copy_selection;
 mod decode;
-mod definition_times;
 mod dependencies;
 mod environment;
 mod format;
 mod guards;
+mod history;
 mod item;
 mod layout;
 pub mod metadata;
 mod physical_plan;
-mod privilege_changes;
 mod privileges;
+mod read_set;
 mod reservations;
 mod restore;
 mod row_order;
@@ -35,6 +34,7 @@ mod witness_set;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{ClusterId, CollectionId, LogId, PartitionId};
 
@@ -43,15 +43,16 @@ pub use apply::{SYSTEM_SCHEMAS, check_column_count};
 pub use capacity::{CatalogCapacity, count_message_bytes};
 pub use conditions::{CatalogCondition, RelationScope};
 pub use decode::{build_failing_plan, decode_with_definitions, has_load_error, is_failing_plan};
-pub use definition_times::UsedDefinitions;
 pub use dependencies::CatalogDependencies;
 pub use environment::{ViewEnvironment, ViewInput};
 pub use format::{format_create_table, format_name, format_options, format_retention};
 pub use guards::build_concurrent_ddl_error;
+pub use history::{MAX_HISTORY_BYTES, build_unreadable_error};
 pub use item::*;
 pub use layout::check_partition_count;
 pub use physical_plan::{HotKeys, PhysicalPlan, StagePlan};
-pub use privileges::{RequiredPrivileges, RoleIdentity};
+pub use privileges::{RoleIdentity, build_dropped_error};
+pub use read_set::{CatalogReadSet, SystemReads};
 pub use reservations::IdKind;
 pub use restore::RestoreStep;
 pub use row_order::{OrderOrigin, RowOrder};
@@ -79,7 +80,7 @@ pub const MAX_COLUMN_COUNT: usize = 1600;
 /// The first object identifier of schemas and roles that users create.
 const FIRST_USER_OID: u32 = 10_000;
 
-/// One version of the catalog. A clone shares all items and schemas.
+/// One version of the catalog. Its maps are persistent, so a clone takes constant time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     version: u64,
@@ -88,22 +89,25 @@ pub struct Catalog {
     next_item_id: u32,
     next_cluster_id: u32,
     next_oid: u32,
-    schemas: BTreeMap<String, Arc<Schema>>,
-    clusters: BTreeMap<ClusterId, Cluster>,
-    roles: BTreeMap<String, Arc<Role>>,
-    items: BTreeMap<CollectionId, Arc<Item>>,
+    schemas: OrdMap<String, Arc<Schema>>,
+    clusters: OrdMap<ClusterId, Cluster>,
+    roles: OrdMap<String, Arc<Role>>,
+    items: OrdMap<CollectionId, Arc<Item>>,
     /// The indexes of each collection that has any, oldest first.
-    indexes: BTreeMap<CollectionId, Arc<Vec<CollectionId>>>,
+    indexes: OrdMap<CollectionId, Arc<Vec<CollectionId>>>,
     /// What restores have done to this catalog.
     #[serde(default)]
     restores: restore::RestoreState,
     #[serde(default)]
     reservations: Arc<reservations::Reservations>,
-    /// By the name of a role, or `public`.
+    #[serde(default = "history::CatalogHistory::new_unrecorded")]
+    history: history::CatalogHistory,
+    /// Present only between the decoding of an earlier format and [`CatalogOp::UpgradeHistory`].
     #[serde(default)]
-    privilege_changes: Arc<BTreeMap<String, privilege_changes::PrivilegeChanges>>,
-    #[serde(default)]
-    change_times: change_times::ChangeTimes,
+    change_times: Option<Arc<history::ChangeTimes>>,
+    /// See [`Self::with_privileges_of`].
+    #[serde(skip)]
+    current: Option<Arc<Catalog>>,
 }
 
 impl Default for Catalog {
@@ -113,7 +117,7 @@ impl Default for Catalog {
             oid: 2200,
             owner: DEFAULT_ROLE.to_owned(),
             grants: Grants::from([(PUBLIC_ROLE.to_owned(), BTreeSet::from([Privilege::Usage]))]),
-            items: BTreeMap::new(),
+            items: OrdMap::new(),
         };
         let roles =
             [(DEFAULT_ROLE, DEFAULT_ROLE_OID), (READ_ALL_ROLE, 6181), (WRITE_ALL_ROLE, 6182)].map(|(name, oid)| {
@@ -134,15 +138,16 @@ impl Default for Catalog {
             next_item_id: 1,
             next_cluster_id: 1,
             next_oid: FIRST_USER_OID,
-            schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), Arc::new(schema))]),
-            clusters: BTreeMap::new(),
-            roles: BTreeMap::from(roles),
-            items: BTreeMap::new(),
-            indexes: BTreeMap::new(),
+            schemas: OrdMap::from_iter([(DEFAULT_SCHEMA.to_owned(), Arc::new(schema))]),
+            clusters: OrdMap::new(),
+            roles: OrdMap::from_iter(roles),
+            items: OrdMap::new(),
+            indexes: OrdMap::new(),
             restores: restore::RestoreState::default(),
             reservations: Arc::default(),
-            privilege_changes: Arc::default(),
-            change_times: change_times::ChangeTimes::default(),
+            history: history::CatalogHistory::default(),
+            change_times: None,
+            current: None,
         }
     }
 }
@@ -168,6 +173,15 @@ impl Catalog {
         self.items.get(self.schemas.get(schema)?.items.get(name)?)
     }
 
+    /// Returns the item `name` of the first of `schemas` that has one and that the role `user` may search.
+    ///
+    /// If a rewound catalog finds none, the role's current access counts, so a grant also opens the earlier times.
+    pub fn search_item(&self, user: &str, schemas: &[String], name: &str) -> Option<&Arc<Item>> {
+        let mut items = schemas.iter().filter_map(|schema| self.find_item(schema, name));
+        (items.clone().find(|item| self.may_search_schema(user, &item.name.schema)))
+            .or_else(|| items.find(|item| self.get_current().may_search_schema(user, &item.name.schema)))
+    }
+
     /// Returns a catalog that has only the items `ids`, and finds them only by [`Self::get_item`].
     pub fn extract_items(&self, ids: impl IntoIterator<Item = CollectionId>) -> Self {
         let items = ids.into_iter().filter_map(|id| Some((id, self.items.get(&id)?.clone()))).collect();
@@ -184,10 +198,20 @@ impl Catalog {
         self.list_items().filter(|item| item.is_collection())
     }
 
-    /// Returns the secondary indexes of `collection`, each with its item.
+    /// Returns the secondary indexes of `collection`, each with its item. They are those of the [current](Self::get_current)
+    /// catalog, because workers keep no others.
     pub fn list_indexes(&self, collection: CollectionId) -> impl Iterator<Item = (&Arc<Item>, &Index)> {
-        let ids = self.indexes.get(&collection).into_iter().flat_map(|ids| ids.iter());
-        ids.filter_map(|id| self.items.get(id)).filter_map(|item| Some((item, item.as_index()?)))
+        let current = self.get_current();
+        let earlier_item = self.current.as_ref().and_then(|_| self.get_item(collection));
+        let column_count = earlier_item.map_or(usize::MAX, |item| item.get_columns().len());
+        let ids = current.indexes.get(&collection).into_iter().flat_map(|ids| ids.iter());
+        let indexes = ids.filter_map(|id| current.items.get(id)).filter_map(|item| Some((item, item.as_index()?)));
+        indexes.filter(move |(_, index)| index.columns.iter().all(|column| *column < column_count))
+    }
+
+    /// Returns whether an item of this catalog is an index of `collection`.
+    pub fn has_index(&self, collection: CollectionId) -> bool {
+        self.indexes.get(&collection).is_some_and(|ids| !ids.is_empty())
     }
 
     /// Lists the columns of the primary key of `collection`, if it has one, and of each of its indexes.

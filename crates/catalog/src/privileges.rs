@@ -3,7 +3,10 @@
 //! Inside one catalog a role is its name, because dropping a role removes every mention of it. Anything that outlives
 //! a catalog version, such as a session or a cached plan, holds a [`RoleIdentity`] instead.
 //!
-//! A view, plain or materialized, reads with the privileges that its owner has in the catalog of the read.
+//! A view, plain or materialized, reads with the privileges that its owner has.
+//!
+//! A read of earlier definitions is checked against the [current](Catalog::get_current) grants, so a revocation covers all
+//! times. A grant does too, except for the replaced definitions of plain views, which can show what the grant was not meant to.
 
 use std::collections::BTreeSet;
 
@@ -11,9 +14,6 @@ use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
 
 use crate::*;
-
-/// The privileges that a statement needs on the relations that it names.
-pub type RequiredPrivileges = BTreeSet<(CollectionId, Privilege)>;
 
 /// One role, as distinct from earlier and later roles of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ impl Catalog {
 
     /// Returns whether `user` has not been dropped.
     pub fn contains_role(&self, user: &RoleIdentity) -> bool {
-        self.get_role(&user.name).is_some_and(|role| role.oid == user.oid)
+        self.get_current().get_role(&user.name).is_some_and(|role| role.oid == user.oid)
             && user.restore_count == self.count_restores_before(user.oid)
     }
 
@@ -62,11 +62,15 @@ impl Catalog {
     }
 
     /// Fails with 42501 unless `user` has the `required` privileges on those of the relations that still exist.
-    pub fn check_required_privileges(&self, user: &RoleIdentity, required: &RequiredPrivileges) -> SqlResult<()> {
+    pub fn check_required_privileges(
+        &self,
+        user: &RoleIdentity,
+        required: impl IntoIterator<Item = (CollectionId, Privilege)>,
+    ) -> SqlResult<()> {
         self.check_role_exists(user)?;
         for (id, privilege) in required {
-            if let Some(item) = self.get_item(*id) {
-                self.check_item_privilege(&user.name, item, *privilege)?;
+            if let Some(item) = self.get_item(id) {
+                self.check_item_privilege(&user.name, item, privilege)?;
             }
         }
         Ok(())
@@ -74,12 +78,22 @@ impl Catalog {
 
     /// Returns the tables from which the relation `id` derives, and from which the role `user` may not select.
     pub fn list_hidden_tables(&self, user: &str, id: CollectionId) -> Vec<CollectionId> {
-        if self.is_superuser(user) {
+        if self.get_current().is_superuser(user) {
             return Vec::new();
         }
         let tables = self.list_transitive_dependencies(id).into_iter().filter(|item| item.as_table().is_some());
         let hidden = tables.filter(|table| self.check_item_privilege(user, table, Privilege::Select).is_err());
         hidden.map(|table| table.id).collect()
+    }
+
+    /// Returns a live table below `id` that is hidden from `user` here, and not in `earlier`, which has the same items.
+    pub fn find_newly_hidden_table(&self, earlier: &Self, user: &str, id: CollectionId) -> Option<&Arc<Item>> {
+        let hidden_tables = self.list_hidden_tables(user, id);
+        let earlier_tables = earlier.list_hidden_tables(user, id);
+        hidden_tables
+            .iter()
+            .filter(|table| !earlier_tables.contains(table))
+            .find_map(|table| self.get_current().get_item(*table))
     }
 
     /// Returns whether `user` may read the rows of `id`, and so know their number.
@@ -105,22 +119,41 @@ impl Catalog {
         self.may_read_all_data(user) || self.may_read_inputs(user, id)
     }
 
-    /// Fails with 42501 if the owner of `root`, or of a view below it, may not select from an input of that view.
-    fn check_view_owners(&self, root: &Item) -> SqlResult<()> {
-        let mut pending = BTreeSet::from([root.id]);
-        // Dependencies have smaller identifiers, so descending order visits each item once.
-        while let Some(id) = pending.pop_last() {
-            let view = self.require_item(id)?;
+    /// Returns `item` in the current catalog, or the view that has replaced it and inherited its grants.
+    fn find_successor<'a>(&'a self, item: &'a Item) -> Option<&'a Item> {
+        let Some(current) = &self.current else { return Some(item) };
+        let successor = current.get_item(item.id).or_else(|| current.find_item(&item.name.schema, &item.name.item))?;
+        (successor.get_ordinal() == item.get_ordinal()).then_some(successor)
+    }
+
+    /// Fails with 42501 if the owner of `root`, or of a view below it, may not select from an input of that view, or if
+    /// one of those views has been replaced and `user` could not read `root` before.
+    fn check_view_definitions(&self, user: &str, root: &Item) -> SqlResult<()> {
+        let current = self.get_current();
+        let (mut pending, mut visited) = (vec![root], BTreeSet::new());
+        while let Some(view) = pending.pop() {
+            let successor = self.find_successor(view).unwrap_or(view);
+            if current.get_item(view.id).is_none() && !current.has_ownership(user, &successor.owner) {
+                let is_same_role = self.identify_role(user) == current.identify_role(user);
+                if !is_same_role || !self.has_privilege(user, Privilege::Select, &root.owner, &root.grants) {
+                    return Err(build_item_denial(root));
+                }
+                self.check_schema_privilege(user, &root.name.schema, Privilege::Usage)?;
+            }
             for input in self.list_read_inputs(view) {
-                self.check_view_input(view, input)?;
-                pending.insert(input.id);
+                match self.find_successor(input) {
+                    Some(input) => current.check_view_input(successor, input)?,
+                    None if current.has_ownership(&successor.owner, &input.owner) => {}
+                    None => return Err(build_dropped_error(input)),
+                }
+                pending.extend(visited.insert(input.id).then_some(input.as_ref()));
             }
         }
         Ok(())
     }
 
     /// Fails with 42501 if the owner of `view` may not select from `input`.
-    pub fn check_view_input(&self, view: &Item, input: &Item) -> SqlResult<()> {
+    fn check_view_input(&self, view: &Item, input: &Item) -> SqlResult<()> {
         // As in PostgreSQL, `USAGE` on the schema was needed only to resolve the name.
         if self.has_privilege(&view.owner, Privilege::Select, &input.owner, &input.grants) {
             return Ok(());
@@ -154,9 +187,13 @@ impl Catalog {
         self.is_superuser(user) || self.list_inherited_roles(user).contains(owner)
     }
 
-    /// Returns whether the schema `name` counts in the search path of the role `user`.
+    /// Returns whether the schema `name` counts in the search path of the role `user`. For a role that is newer than a
+    /// rewound catalog, its current access counts.
     pub fn may_search_schema(&self, user: &str, name: &str) -> bool {
         match self.get_schema(name) {
+            Some(_) if let (None, Some(current)) = (self.get_role(user), &self.current) => {
+                current.may_search_schema(user, name)
+            }
             Some(schema) => self.has_privilege(user, Privilege::Usage, &schema.owner, &schema.grants),
             None => SYSTEM_SCHEMAS.contains(&name),
         }
@@ -174,13 +211,18 @@ impl Catalog {
     /// Fails with 42501 unless the role `user` has `privilege` on `item` and may use its schema. Selecting from a
     /// view also requires the privileges of its owner.
     pub fn check_item_privilege(&self, user: &str, item: &Item, privilege: Privilege) -> SqlResult<()> {
-        self.check_no_restore()?;
-        self.check_schema_privilege(user, &item.name.schema, Privilege::Usage)?;
-        if !self.has_privilege(user, privilege, &item.owner, &item.grants) {
+        let current = self.get_current();
+        current.check_no_restore()?;
+        let Some(successor) = self.find_successor(item) else {
+            // A dropped relation has no current grants.
+            return if current.is_superuser(user) { Ok(()) } else { Err(build_dropped_error(item)) };
+        };
+        current.check_schema_privilege(user, &successor.name.schema, Privilege::Usage)?;
+        if !current.has_privilege(user, privilege, &successor.owner, &successor.grants) {
             return Err(build_item_denial(item));
         }
-        if privilege == Privilege::Select && !item.dependencies.is_empty() {
-            self.check_view_owners(item)?;
+        if privilege == Privilege::Select && item.as_table().is_none() {
+            self.check_view_definitions(user, item)?;
         }
         Ok(())
     }
@@ -202,6 +244,11 @@ impl Catalog {
         !roles.is_empty()
             && (is_predefined || roles.contains(owner) || is_granted(PUBLIC_ROLE) || roles.into_iter().any(is_granted))
     }
+}
+
+/// Returns error 42P01 for an `item` that a later catalog lacks.
+pub fn build_dropped_error(item: &Item) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_TABLE, format!("\"{}\" was dropped", item.name.item))
 }
 
 fn build_item_denial(item: &Item) -> SqlError {

@@ -34,7 +34,7 @@ pub(crate) struct RestoreState {
     pub count: u32,
     /// The items with lower identifiers come from the last backup.
     #[serde(default)]
-    first_new_item_id: u32,
+    pub first_new_item_id: u32,
     /// The times between each backup and the end of its restore, oldest first. Tables then had only a part of their
     /// rows. A later backup copies that history, so its restore inherits the intervals.
     #[serde(default)]
@@ -45,13 +45,17 @@ pub(crate) struct RestoreState {
     /// The times at which the restored history passes to a build with another results version.
     #[serde(default)]
     upgrades: BTreeSet<Timestamp>,
+    /// The times at which a release that stored no `intervals` can have been loading the rows of a restore.
+    #[serde(default)]
+    pub undated_intervals: Vec<Range<Timestamp>>,
 }
 
 impl Catalog {
     /// Returns the first step of a restore of this catalog.
     pub fn build_restore_start(&self) -> RestoreStep {
-        let mut source = Self { items: BTreeMap::new(), indexes: BTreeMap::new(), ..self.clone() };
-        source.schemas.values_mut().for_each(|schema| Arc::make_mut(schema).items.clear());
+        let mut source = Self { items: OrdMap::new(), indexes: OrdMap::new(), ..self.clone() };
+        let remove_items = |schema: &Schema| Arc::new(Schema { items: OrdMap::new(), ..schema.clone() });
+        source.schemas = self.list_schemas().map(|(name, schema)| (name.to_owned(), remove_items(schema))).collect();
         source.restores.default_cluster = self.get_default_cluster().map(|cluster| cluster.id);
         RestoreStep::Start(source.into())
     }
@@ -102,6 +106,25 @@ impl Catalog {
         self.restores.intervals.iter().cloned().chain(incomplete).collect()
     }
 
+    /// Returns the end of the restore that can have been loading rows at `timestamp`.
+    pub(crate) fn find_restore_end(&self, timestamp: Timestamp) -> Option<Timestamp> {
+        let mut intervals = self.restores.intervals.iter().chain(&self.restores.undated_intervals);
+        intervals.find(|interval| interval.contains(&timestamp)).map(|interval| interval.end)
+    }
+
+    /// Bounds the load of a restore whose end was not stored, and which ended before `dated_from`. That release created the
+    /// tables, loaded them, and only then created the other items and allowed other DDL.
+    pub(crate) fn record_undated_restore(&mut self, dated_from: Timestamp) {
+        let is_restored_table =
+            |item: &&Arc<Item>| item.as_table().is_some() && item.id.0 < self.restores.first_new_item_id;
+        let (tables, others): (Vec<_>, Vec<_>) = self.list_items().partition(is_restored_table);
+        let Some(start) = tables.iter().map(|table| table.created_at).min() else { return };
+        if self.restores.incomplete_backup.is_none() && self.find_restore_end(start).is_none() {
+            let end = others.iter().map(|item| item.created_at).filter(|time| *time > start).fold(dated_from, Ord::min);
+            self.restores.undated_intervals.push(start..end);
+        }
+    }
+
     pub(crate) fn list_restore_intervals(&self) -> &[Range<Timestamp>] {
         &self.restores.intervals
     }
@@ -125,7 +148,7 @@ impl Catalog {
                 return Err(build_finished_error());
             };
             self.check_empty()?;
-            self.adopt_containers(source, backup_timestamp)?;
+            self.adopt_containers(source, backup_timestamp, timestamp)?;
         }
         match step {
             RestoreStep::Start(_) => {}
@@ -136,7 +159,9 @@ impl Catalog {
                 let mut item = Item { created_at, ..(**item).clone() };
                 set_id_offset(&mut item, self.restores.item_id_offset);
                 if !self.items.contains_key(&item.id) {
-                    self.create_item(item)?;
+                    // The history of the backup has the creation of the item.
+                    self.check_new_item(&item)?;
+                    self.swap_version(history::ObjectVersion::Item(item.id, Some(Arc::new(item))));
                 } else if let ItemKind::Table(table) = &mut self.modify_item(item.id)?.kind {
                     table.retain_history_ms = table.retain_history_ms.max(item.get_retain_history_ms());
                 }
@@ -160,22 +185,24 @@ impl Catalog {
         Err(build_state_error(format!("a restore needs an empty deployment, and this one has {object}")))
     }
 
-    fn adopt_containers(&mut self, source: &Self, backup_timestamp: Timestamp) -> SqlResult<()> {
+    fn adopt_containers(&mut self, source: &Self, backup_timestamp: Timestamp, timestamp: Timestamp) -> SqlResult<()> {
         let used_id_count = self.next_item_id - Self::default().next_item_id;
         let mut next = Self {
             next_item_id: source.next_item_id + used_id_count,
             next_oid: source.next_oid,
             restores: RestoreState {
-                incomplete_backup: Some(backup_timestamp),
+                incomplete_backup: None,
                 item_id_offset: source.restores.item_id_offset + used_id_count,
                 count: self.restores.count + 1,
                 first_new_item_id: source.next_item_id + used_id_count,
                 intervals: source.restores.intervals.clone(),
                 default_cluster: None,
                 upgrades: source.restores.upgrades.clone(),
+                undated_intervals: source.restores.undated_intervals.clone(),
             },
             schemas: source.schemas.clone(),
             roles: source.roles.clone(),
+            history: source.history.translate_for_restore(used_id_count, timestamp),
             change_times: source.change_times.clone(),
             ..self.clone()
         };
@@ -187,22 +214,25 @@ impl Catalog {
             role.is_password_removed = target_role.is_password_removed;
         }
         for Cluster { name, replication_factor, .. } in source.list_clusters() {
-            match next.clusters.values_mut().find(|cluster| cluster.name == *name) {
-                Some(cluster) => cluster.replication_factor = *replication_factor,
-                None => next.create_cluster(name, *replication_factor)?,
-            }
+            let replication_factor = *replication_factor;
+            let operation = match next.find_cluster(name) {
+                Some(cluster) => CatalogOp::AlterCluster { id: cluster.id, replication_factor },
+                None => CatalogOp::CreateCluster { name: name.clone(), replication_factor, if_not_exists: false },
+            };
+            next.apply(&operation, timestamp)?;
         }
         let default_cluster = source.restores.default_cluster.and_then(|id| source.clusters.get(&id));
         let adopted =
             next.clusters.values().find(|cluster| default_cluster.is_some_and(|old| old.name == cluster.name));
         next.restores.default_cluster = adopted.map(|cluster| cluster.id);
+        next.restores.incomplete_backup = Some(backup_timestamp);
         *self = next;
         Ok(())
     }
 }
 
 /// Changes every item identifier in `item` to that of a catalog with `id_offset`.
-fn set_id_offset(item: &mut Item, id_offset: u32) {
+pub(crate) fn set_id_offset(item: &mut Item, id_offset: u32) {
     let difference = id_offset - item.id_offset;
     let translate_id = |id: CollectionId| CollectionId(id.0 + difference);
     (item.id, item.id_offset) = (translate_id(item.id), id_offset);

@@ -53,5 +53,7 @@ impl DdlAdmission {
 
 /// A transaction without DDL needs no check, and the leader's own upgrade of views must be in its first command.
 fn is_exempt(operations: &[CatalogOp]) -> bool {
-    operations.iter().all(|operation| matches!(operation, CatalogOp::RebindView { .. }))
+    operations
+        .iter()
+        .all(|operation| matches!(operation, CatalogOp::RebindView { .. } | CatalogOp::UpgradeHistory { .. }))
 }

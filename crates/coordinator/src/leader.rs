@@ -312,6 +312,8 @@ impl Leader {
             });
             metrics::gauge!("tidemark_retained_cuts")
                 .set(state.logs.values().map(|log| log.advances.len()).sum::<usize>() as f64);
+            let compaction = draft.get_metadata().catalog.plan_history_compaction(self.compaction.find_oldest_hold());
+            draft.push_changes(compaction.map(|operation| MetadataChange::Catalog(vec![operation])));
             command.truncations = self.monitor.find_truncations(state);
             command.subscribed = self.history.find_subscription_change(state);
             command.outage_sinces = self.history.find_outage_change(state);

@@ -177,6 +177,12 @@ impl State {
         }
     }
 
+    /// Returns the operation that gives the catalog of an earlier release a history.
+    pub(crate) fn plan_history_upgrade(&self) -> Option<tidemark_catalog::CatalogOp> {
+        // One release introduced both the results version and the times of DDL.
+        self.metadata.catalog.plan_history_upgrade(self.lineage.find_first_versioned_cut(), self.metadata.timestamp)
+    }
+
     /// Returns the value that publishes the last cut.
     pub(crate) fn get_oracle_value(&self) -> OracleValue {
         OracleValue { timestamp: get_closed_timestamp(self.last_cut), metadata_version: self.metadata.version }

@@ -150,9 +150,10 @@ impl LeaderTerm {
     async fn submit_catalog_upgrade(&self) -> anyhow::Result<()> {
         let catalog = self.coordinator.state.read().metadata.catalog.clone();
         let list_operations = self.coordinator.list_upgrade_operations;
-        let operations = tidemark_runtime::task::spawn_blocking(move || list_operations(&catalog)).await?;
+        let mut operations = tidemark_runtime::task::spawn_blocking(move || list_operations(&catalog)).await?;
+        operations.extend(self.coordinator.state.read().plan_history_upgrade());
         if !operations.is_empty() {
-            tracing::info!(view_count = operations.len(), "replacing the stored plans of materialized views");
+            tracing::info!(operation_count = operations.len(), "upgrading the stored catalog");
             let request = ChangeRequest::ExecuteDdl(operations);
             // The first cut can be any time after the last, and the request ends with this term.
             let created_at = self.coordinator.state.read().last_cut;

@@ -19,6 +19,7 @@ mod handshake;
 mod introspection;
 mod listener;
 mod protocol;
+mod rewound_catalogs;
 mod security;
 mod server;
 mod session;

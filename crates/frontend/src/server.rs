@@ -19,6 +19,7 @@ use tidemark_runtime::task::Handle;
 use crate::activity::SessionRegistry;
 use crate::descriptors::ConnectionLimits;
 use crate::listener::{accept_clients, bind_listener, grow_descriptor_table};
+use crate::rewound_catalogs::RewoundCatalogs;
 use crate::security::Security;
 use crate::statement_cache::StatementCache;
 use crate::subscribe::EncodingCache;
@@ -42,6 +43,7 @@ pub struct Frontend {
     pub eviction: Eviction,
     pub sessions: Arc<SessionRegistry>,
     pub statements: StatementCache,
+    pub rewound_catalogs: RewoundCatalogs,
     pub encodings: EncodingCache,
     pub reads: ReadCoordinator,
     /// Serves sessions while they are away from their thread.
@@ -90,6 +92,7 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
         eviction: Eviction::default(),
         sessions: SessionRegistry::start(&node),
         statements: StatementCache::default(),
+        rewound_catalogs: RewoundCatalogs::default(),
         encodings: EncodingCache::default(),
         reads,
         source: ClusterSource::new(peeks, cache.clone(), lookups, node.control.clone()),

@@ -1,6 +1,6 @@
 //! Parsed and compiled statements, which all sessions share.
 //!
-//! A [`Compiled`] statement is valid for one bind context, and for the catalogs in which its [`Footprint`] is unchanged.
+//! A [`Compiled`] statement is valid for one bind context, and for the catalogs in which its [`CatalogReadSet`] is unchanged.
 //! Every execution checks both, so a plan never outlives a schema change or a `REVOKE` that affects it.
 
 use std::borrow::Cow;
@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwapWeak;
 use parking_lot::Mutex;
-use tidemark_catalog::{Catalog, CatalogOp, ItemKind, RequiredPrivileges, UsedDefinitions};
+use tidemark_catalog::{Catalog, CatalogOp, CatalogReadSet, ItemKind};
 use tidemark_expr::ScalarExpr;
 use tidemark_query::{PreparedMutation, PreparedQuery};
 use tidemark_repr::memory::{MemoryKind, measure_retained_bytes};
@@ -17,7 +17,7 @@ use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult};
 use tidemark_sql::plan::{
     CopyFromPlan, CopyOptions, DdlPlan, Effect, ExplainPlan, SelectPlan, SessionCommand, SubscribePlan,
 };
-use tidemark_sql::{BindContext, BoundStatement, Footprint, Plan, Statement};
+use tidemark_sql::{BindContext, BoundStatement, Plan, Statement};
 
 use crate::protocol::CommandTag;
 use crate::security::hash_passwords;
@@ -110,6 +110,21 @@ impl Parsed {
         Ok(compiled)
     }
 
+    /// Returns what binding the statement reads from `catalog`, also if that fails.
+    pub fn collect_read_set(
+        &self,
+        catalog: &Catalog,
+        context: &BindContext,
+        parameter_hints: &[Option<ScalarType>],
+    ) -> CatalogReadSet {
+        run_planning(|| tidemark_sql::collect_read_set(catalog, context, &self.statement, parameter_hints)).0
+    }
+
+    /// Returns the statement's `AS OF` time, if it has one without parameters.
+    pub fn bind_as_of(&self, context: &BindContext) -> Option<ScalarExpr> {
+        run_planning(|| tidemark_sql::bind_as_of(context, &self.statement)).0
+    }
+
     /// Returns the plan before its optimization. It is not cached.
     pub fn bind_statement(
         &self,
@@ -136,10 +151,8 @@ pub struct Compiled {
     pub columns: Option<Arc<[Column]>>,
     /// The catalog items that the statement names.
     pub dependencies: BTreeSet<CollectionId>,
-    /// The privileges that the statement needs on them.
-    pub privileges: RequiredPrivileges,
-    /// The definitions that must be in effect at the statement's timestamp.
-    pub definitions: UsedDefinitions,
+    /// What the plan depends on.
+    pub read_set: Arc<CatalogReadSet>,
     /// Whether it is a subscription to columns of one table even without the optimizer, which can remove a constant filter.
     pub is_table_projection: bool,
     /// The text for `pg_stat_activity`.
@@ -147,7 +160,6 @@ pub struct Compiled {
     /// The catalog for which the plan was last found valid. It is compared by address, because uncommitted DDL creates
     /// catalogs whose version numbers collide.
     catalog: ArcSwapWeak<Catalog>,
-    footprint: Option<Footprint>,
     context: Arc<BindContext>,
 }
 
@@ -159,12 +171,10 @@ impl Compiled {
             parameter_types: Vec::new(),
             columns: None,
             dependencies: BTreeSet::new(),
-            privileges: RequiredPrivileges::new(),
-            definitions: UsedDefinitions::default(),
+            read_set: Arc::default(),
             is_table_projection: false,
             activity_text: Arc::default(),
             catalog: ArcSwapWeak::new(Weak::new()),
-            footprint: None,
             context: Arc::default(),
         }
     }
@@ -178,9 +188,7 @@ impl Compiled {
         catalog: &Catalog,
         current: &'a Arc<BindContext>,
     ) -> Cow<'a, Arc<BindContext>> {
-        let is_outdated = |plan: &Self| {
-            plan.footprint.as_ref().is_some_and(|footprint| footprint.has_later_definition(catalog, &plan.context))
-        };
+        let is_outdated = |plan: &Self| plan.read_set.has_later_definition(catalog);
         let prepared_zone = self.context.literal_time_zone.unwrap_or(self.context.time_zone);
         if prepared_zone == current.time_zone
             || !matches!(self.action, Action::Select(_) | Action::Mutate { .. })
@@ -200,7 +208,7 @@ impl Compiled {
         if std::ptr::eq(self.catalog.load().as_ptr(), Arc::as_ptr(catalog)) {
             return true;
         }
-        let is_unchanged = self.footprint.as_ref().is_some_and(|footprint| footprint.is_unchanged(catalog, context));
+        let is_unchanged = catalog.contains_role(&context.user) && self.read_set.is_unchanged(catalog);
         if is_unchanged {
             self.catalog.store(Arc::downgrade(catalog));
         }
@@ -231,6 +239,15 @@ impl Compiled {
         }
     }
 
+    /// Returns the collections that the optimized plan of a query or a subscription reads.
+    pub fn list_collections(&self) -> BTreeSet<CollectionId> {
+        match &self.get_row_source().action {
+            Action::Select(select) => select.query.get_collections().iter().copied().collect(),
+            Action::Subscribe(plan) => plan.relation.list_collections(),
+            _ => BTreeSet::new(),
+        }
+    }
+
     /// Returns whether a query reads at a timestamp. One that names an item may do so after a schema change.
     pub fn needs_timestamp(&self) -> bool {
         !self.dependencies.is_empty() || self.as_select().is_ok_and(|select| select.query.needs_timestamp())
@@ -242,14 +259,13 @@ impl Compiled {
             Action::Mutate { mutation, .. } => mutation.is_insert_of_values(),
             action => matches!(action, Action::CopyFrom(_)),
         };
-        // A plan without a footprint can depend on any change to the catalog.
-        writes_input && self.footprint.is_some()
+        writes_input && !self.read_set.reads_whole_catalog
     }
 
     /// Returns whether the result is the same for every catalog and timestamp, as for `SELECT 1`.
     pub fn is_constant(&self) -> bool {
         // The binder folds `current_schema()` and casts to `regnamespace` or `regclass` to constants.
-        let ignores_catalog = self.footprint.as_ref().is_some_and(Footprint::is_empty);
+        let ignores_catalog = self.read_set.is_empty();
         match &self.action {
             Action::Empty | Action::Session(_) => true,
             Action::Execute { .. } => ignores_catalog,
@@ -338,7 +354,7 @@ impl Compiler<'_> {
         let is_table_projection =
             matches!(&bound.plan, Plan::Subscribe(plan) if is_table_projection(&plan.relation, self.catalog));
         let mut action = self.compile_plan(bound.plan)?;
-        let named_relations = bound.privileges.iter().map(|(id, _)| *id);
+        let named_relations = Vec::from_iter(bound.read_set.list_privileges().map(|(id, _)| id)).into_iter();
         match &mut action {
             Action::Select(select) => select.query.set_named_relations(named_relations),
             Action::Mutate { mutation, .. } => mutation.set_named_relations(named_relations),
@@ -349,12 +365,10 @@ impl Compiler<'_> {
             parameter_types: bound.parameter_types,
             columns: bound.columns.map(Arc::from),
             dependencies: bound.dependencies,
-            privileges: bound.privileges,
-            definitions: bound.definitions,
+            read_set: bound.read_set,
             is_table_projection,
             activity_text: activity_text.into(),
             catalog: ArcSwapWeak::new(Arc::downgrade(self.catalog)),
-            footprint: bound.footprint,
             context: self.context.clone(),
         }))
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_catalog::{CatalogOp, DEFAULT_SCHEMA, Item, RequiredPrivileges, RoleIdentity};
+use tidemark_catalog::{CatalogOp, CatalogReadSet, DEFAULT_SCHEMA, Item, RoleIdentity};
 use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, TimeZone};
 
@@ -55,12 +55,8 @@ pub struct BoundStatement {
     pub columns: Option<Vec<Column>>,
     /// The items that the statement names directly.
     pub dependencies: BTreeSet<CollectionId>,
-    /// The privileges on relations that the binder checked.
-    pub privileges: RequiredPrivileges,
-    /// The definitions that must be in effect at the statement's timestamp.
-    pub definitions: tidemark_catalog::UsedDefinitions,
-    /// The part of the catalog that the plan depends on, or `None` if that may be all of it.
-    pub footprint: Option<crate::Footprint>,
+    /// What the plan depends on.
+    pub read_set: Arc<CatalogReadSet>,
 }
 
 /// What a statement does.
@@ -306,7 +302,7 @@ pub enum ExplainPlan {
 pub struct DdlPlan {
     /// The operations, to be applied atomically. Empty if `IF [NOT] EXISTS` left nothing to do.
     pub operations: Vec<CatalogOp>,
-    /// What must hold before `operations`, so that they are permitted and are what the statement means.
+    /// The conditions of the read set. If they hold, `operations` are permitted and are what the statement means.
     pub conditions: BTreeSet<tidemark_catalog::CatalogCondition>,
     /// The command tag, such as `CREATE TABLE`.
     pub tag: &'static str,

@@ -417,6 +417,8 @@ async fn an_execution_without_a_description_never_has_other_columns_than_the_las
     };
     let parse = encode_parse("past", "SELECT 1, * FROM docks AS OF $1");
     assert_eq!(execute([parse, bind_later(&[0, 0])].concat(), false), ["8"]);
+    // So far the client knows no columns.
+    assert_eq!(execute(bind_earlier(&[0, 0]), false), ["3"]);
     assert_eq!(execute(bind_earlier(&[0, 0]), true), ["3"]);
     assert_eq!(execute(bind_later(&[0, 0]), false), ["0A000"]);
     assert_eq!(execute(bind_earlier(&[0, 2, 0, 1, 0, 1]), false), ["0A000"]);

@@ -180,6 +180,11 @@ impl Compaction {
         self.holds[0].timestamp
     }
 
+    /// Returns the earliest time that is held in any collection.
+    pub fn find_oldest_hold(&self) -> Timestamp {
+        self.holds.iter().map(|hold| hold.timestamp).fold(Timestamp::MAX, Ord::min)
+    }
+
     /// Returns the earliest time that is held in every collection.
     pub fn find_oldest_global_hold(&self) -> Timestamp {
         self.list_named_holds(None).map(|hold| hold.timestamp).fold(Timestamp::MAX, Ord::min)

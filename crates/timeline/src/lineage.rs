@@ -88,6 +88,12 @@ impl Lineage {
         &self.upgrades
     }
 
+    /// Returns the first cut of the builds that record a results version, or a later time.
+    pub fn find_first_versioned_cut(&self) -> Timestamp {
+        let first_cut = self.upgrades.first().copied().or(self.first_cut);
+        first_cut.filter(|_| self.results_version.is_some()).unwrap_or(Timestamp::MAX)
+    }
+
     /// Records the results `version` of the build whose epoch is about to start with `first_cut`.
     pub fn record_results_version(&mut self, version: Option<String>, first_cut: Timestamp) {
         if version != self.results_version && !self.epochs.is_empty() {

@@ -22,7 +22,7 @@ pub struct PlantedBug {
 }
 
 /// All planted bugs.
-pub const PLANTED_BUGS: [PlantedBug; 23] = [
+pub const PLANTED_BUGS: [PlantedBug; 24] = [
     PlantedBug {
         name: "ack-before-publication",
         faults: &[(OracleSkew, CoordinatorLeader), (Delay, CoordinatorLeader)],
@@ -40,6 +40,7 @@ pub const PLANTED_BUGS: [PlantedBug; 23] = [
         faults: &[(NoFault, Frontend), (NoFault, Frontend), (FullHistoryDisks, ReplicatedCompute)],
     },
     PlantedBug { name: "resume-off-by-one", faults: &[(Kill, Frontend); 3] },
+    PlantedBug { name: "current-catalog-at-past-timestamp", faults: &[(NoFault, Frontend); 2] },
     PlantedBug { name: "skipped-validation", faults: &[(NoFault, Frontend)] },
     PlantedBug { name: "stale-disk-vote", faults: &[(StaleCatalog, CoordinatorLeader); 4] },
     PlantedBug { name: "skipped-clock-deadline", faults: &[(NoFault, Frontend); 3] },

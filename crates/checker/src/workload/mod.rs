@@ -4,6 +4,7 @@ mod cache_reader;
 mod connection;
 mod copy_format;
 mod copy_subscriber;
+mod migrator;
 mod options;
 mod outcome_check;
 mod outdated_plans;

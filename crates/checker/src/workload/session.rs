@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 use super::Recorder;
 use super::connection::{Connection, Failure, ReadScope};
 use super::outcome_check::UnknownCommit;
+use super::migrator::MigrationSeries;
 use super::reader::UNDEFINED_TABLE;
 use super::subscriber::ResumePoint;
 use crate::gaps::Probe;
@@ -72,6 +73,8 @@ pub enum Activity {
     ViewReplacer,
     /// Keeps a statement prepared across DDL that replaces, indexes, shadows or revokes its relation.
     PlanReuser,
+    /// Commits random DDL with rows, and reads the names, columns and rows of earlier timestamps.
+    Migrator,
 }
 
 impl Activity {
@@ -85,7 +88,7 @@ impl Activity {
     }
 
     fn runs_ddl(self) -> bool {
-        matches!(self, Self::SchemaChanger | Self::ViewReplacer | Self::PlanReuser)
+        matches!(self, Self::SchemaChanger | Self::ViewReplacer | Self::PlanReuser | Self::Migrator)
     }
 }
 
@@ -155,7 +158,7 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     let others = others.chain([StaleProbe("bounded staleness 1s", Relation::Pairs), OwnWriteReader, ClockWriter]);
     let dashboard =
         InteractiveReader(&[Relation::TotalsCopy, Relation::Totals, Relation::Leaders, Relation::LargeTotals]);
-    let others = others.chain([dashboard, Subscriber(Relation::TotalsCopy, 100), RetainedReader]);
+    let others = others.chain([dashboard, Subscriber(Relation::TotalsCopy, 100), RetainedReader, Migrator]);
     probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
 }
 
@@ -169,6 +172,8 @@ pub struct Session {
     /// The first of the ids that only this feed writes.
     pub first_feed_id: Option<i64>,
     pub resume_point: Option<ResumePoint>,
+    /// The previous and the current series of a migrator.
+    pub migration_series: Vec<MigrationSeries>,
     /// Set by an operation after which the session moves to the next frontend.
     pub should_reconnect: bool,
     /// The last commit of the current connection, if its outcome is unknown.
@@ -186,6 +191,7 @@ impl Session {
             operation_count: 0,
             first_feed_id: None,
             resume_point: None,
+            migration_series: Vec::new(),
             should_reconnect: false,
             unknown_commit: None,
             outcome_checks: JoinSet::new(),
@@ -280,6 +286,7 @@ impl Session {
             Activity::CopySubscriber(relations) => self.subscribe_in_group(connection, relations).await,
             Activity::SchemaChanger => self.change_schema(connection).await,
             Activity::ViewReplacer => self.replace_view(connection).await,
+            Activity::Migrator => self.migrate_and_read_history(connection).await,
             Activity::PlanReuser => self.reuse_plans(connection).await,
         }
     }

@@ -1,13 +1,12 @@
 //! The privileges that a running subscription must keep.
 //!
-//! Invariant: rows through a published timestamp are delivered only after a check against a catalog
-//! that is at least as recent as that timestamp. A revocation at or before it is in that catalog, unless a
-//! later grant has undone it. So a check that skips versions also fails if that can have happened.
+//! Invariant: rows through a published timestamp are delivered only after a check against every catalog through that
+//! timestamp. So a revocation ends the subscription even if a later grant has undone it.
 
 use std::sync::Arc;
 
 use tidemark_catalog::metadata::Metadata;
-use tidemark_catalog::{Catalog, Item, RequiredPrivileges, RoleIdentity};
+use tidemark_catalog::{Catalog, CatalogReadSet, DEFAULT_ROLE, RoleIdentity, build_dropped_error};
 use tidemark_client::ControlClient;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tokio::sync::watch;
@@ -20,23 +19,23 @@ pub struct ReadAccess {
     control: ControlClient,
     metadata: watch::Receiver<Arc<Metadata>>,
     user: RoleIdentity,
-    privileges: RequiredPrivileges,
-    /// The relations of `privileges`.
-    items: Vec<Arc<Item>>,
+    read_set: Arc<CatalogReadSet>,
+    /// The catalog in which the statement was bound.
+    plan_catalog: Catalog,
     query: Option<SubscribedQuery>,
-    /// The latest catalog that grants the access.
-    checked_catalog: Arc<Catalog>,
-    /// The latest metadata version that is known to have `checked_catalog`.
+    /// The time of the last change to the catalog that has been checked.
+    checked_timestamp: Timestamp,
+    /// The latest metadata version that is known to have no later change.
     checked_metadata_version: Option<u64>,
 }
 
 impl ReadAccess {
-    /// Starts at `catalog`, in which `user` has bound a statement that needs `privileges`.
+    /// Starts at `catalog`, in which `user` has bound a statement with `read_set`.
     pub fn new(
         control: &ControlClient,
         catalog: &Arc<Catalog>,
         user: &RoleIdentity,
-        privileges: &RequiredPrivileges,
+        read_set: &Arc<CatalogReadSet>,
         query: Option<SubscribedQuery>,
     ) -> Self {
         let metadata = control.get_metadata();
@@ -44,10 +43,10 @@ impl ReadAccess {
             control: control.clone(),
             metadata: control.watch_metadata(),
             user: user.clone(),
-            privileges: privileges.clone(),
-            items: privileges.iter().filter_map(|(id, _)| catalog.get_item(*id)).cloned().collect(),
+            read_set: read_set.clone(),
+            plan_catalog: catalog.without_history(),
             query,
-            checked_catalog: catalog.clone(),
+            checked_timestamp: catalog.get_current().get_change_timestamp(),
             checked_metadata_version: (metadata.catalog.get_version() == catalog.get_version())
                 .then_some(metadata.version),
         }
@@ -60,7 +59,7 @@ impl ReadAccess {
 
     /// Returns an `error` of the subscription as its role may see it now.
     pub fn redact_error(&self, error: SqlError) -> SqlError {
-        redact_error(error, &self.control.get_metadata().catalog, &self.user, &self.privileges)
+        redact_error(error, &self.control.get_metadata().catalog, &self.user, &self.read_set)
     }
 
     /// Waits until `timestamp` is published, and returns a published time through which the role may
@@ -86,14 +85,15 @@ impl ReadAccess {
     async fn check_latest_catalog(&mut self) -> SqlResult<()> {
         let metadata = {
             let metadata = self.metadata.borrow_and_update();
-            if metadata.catalog.get_version() <= self.checked_catalog.get_version() {
+            if metadata.catalog.get_change_timestamp() <= self.checked_timestamp {
                 self.checked_metadata_version = Some(metadata.version);
                 return Ok(());
             }
             metadata.clone()
         };
         let Err(error) = self.check_access(&metadata) else {
-            (self.checked_catalog, self.checked_metadata_version) = (metadata.catalog.clone(), Some(metadata.version));
+            self.checked_timestamp = metadata.catalog.get_change_timestamp();
+            self.checked_metadata_version = Some(metadata.version);
             return Ok(());
         };
         // The error reveals a change to the catalog, which must not be visible ahead of the oracle.
@@ -102,27 +102,39 @@ impl ReadAccess {
     }
 
     fn check_access(&mut self, Metadata { catalog, version, .. }: &Metadata) -> SqlResult<()> {
-        catalog.check_required_privileges(&self.user, &self.privileges)?;
-        if let Some(item) = self.items.iter().find(|item| catalog.get_item(item.id).is_none()) {
-            return Err(SqlError::new(SqlState::UNDEFINED_TABLE, format!("\"{}\" was dropped", item.name.item)));
-        }
-        // The plan has a barrier only around the views whose tables were hidden when it was bound.
-        let needs_new_barrier = |item: &&Arc<Item>| {
-            let was_hidden = self.checked_catalog.list_hidden_tables(&self.user.name, item.id);
-            !item.is_collection()
-                && catalog.list_hidden_tables(&self.user.name, item.id).iter().any(|table| !was_hidden.contains(table))
-        };
-        if let Some(view) = self.items.iter().find(needs_new_barrier) {
-            let message = format!("the subscription's role may no longer read a table of view \"{}\"", view.name.item);
-            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Resume the subscription."));
-        }
-        if self.checked_metadata_version != Some(version - 1)
-            && self.checked_catalog.may_have_interrupted_access(catalog, &self.user.name, &self.privileges)
+        let mut catalogs = catalog.list_catalogs_after(self.checked_timestamp);
+        catalogs.next().map_or(Ok(()), |latest| self.check_privileges(&latest))?;
+        let has_skipped_versions = self.checked_metadata_version != Some(version - 1);
+        if catalogs.any(|earlier| self.check_privileges(&earlier).is_err())
+            || (has_skipped_versions
+                && self.user.name != DEFAULT_ROLE
+                && catalog.has_evicted_revocation(self.checked_timestamp))
         {
             let message =
                 "privileges that the subscription can depend on were revoked and granted since its last fetch";
             return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Resume the subscription."));
         }
-        self.query.as_mut().map_or(Ok(()), |query| query.check_meaning(&self.checked_catalog, catalog))
+        self.query.as_mut().map_or(Ok(()), |query| query.validate_plan(catalog, self.checked_timestamp))
+    }
+
+    /// Fails unless the role may run the subscription's plan with its privileges in the `later` catalog.
+    fn check_privileges(&self, later: &Catalog) -> SqlResult<()> {
+        let (catalog, user) = (self.plan_catalog.clone().with_privileges_of(later), &self.user.name);
+        catalog.check_required_privileges(&self.user, self.read_set.list_privileges())?;
+        for (id, _) in self.read_set.list_privileges() {
+            let item = catalog.require_item(id)?;
+            if later.get_item(id).is_none() && self.plan_catalog.get_current().get_item(id).is_some() {
+                return Err(build_dropped_error(item));
+            }
+            // The plan has a barrier only around the views whose tables were hidden when it was bound.
+            if item.is_plain_view() && catalog.find_newly_hidden_table(&self.plan_catalog, user, id).is_some() {
+                let message =
+                    format!("the subscription's role may no longer read a table of view \"{}\"", item.name.item);
+                return Err(
+                    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Resume the subscription.")
+                );
+            }
+        }
+        Ok(())
     }
 }

@@ -4,20 +4,15 @@
 //! from a worker, a cached copy, a recomputation or an inlined plan, and does not say from which row. So the rule
 //! depends only on the statement: if it reads a view that hides data from the role, the role learns the SQLSTATE.
 
-use tidemark_catalog::{Catalog, Privilege, RequiredPrivileges, RoleIdentity};
+use tidemark_catalog::{Catalog, CatalogReadSet, Privilege, RoleIdentity};
 use tidemark_repr::{SqlError, SqlState};
 
-/// Returns the `error` of executing a statement with the `required` privileges, as `user` may see it.
-pub fn redact_error(
-    error: SqlError,
-    catalog: &Catalog,
-    user: &RoleIdentity,
-    required: &RequiredPrivileges,
-) -> SqlError {
+/// Returns the `error` of executing a statement with `read_set`, as `user` may see it.
+pub fn redact_error(error: SqlError, catalog: &Catalog, user: &RoleIdentity, read_set: &CatalogReadSet) -> SqlError {
     // The detail of these errors is the whole row, with the stored values of the columns that an upsert omits.
     if matches!(error.state, SqlState::CHECK_VIOLATION | SqlState::NOT_NULL_VIOLATION) {
-        let select_privileges = required.iter().map(|(id, _)| (*id, Privilege::Select)).collect();
-        if catalog.check_required_privileges(user, &select_privileges).is_err() {
+        let select_privileges = read_set.list_privileges().map(|(id, _)| (id, Privilege::Select));
+        if catalog.check_required_privileges(user, select_privileges).is_err() {
             return SqlError::new(error.state, &error.message);
         }
     }
@@ -31,10 +26,11 @@ pub fn redact_error(
     };
     // An update evaluates the table's constraints on the stored values of the columns that it keeps.
     let reads_rows = |privilege| matches!(privilege, Privilege::Select | Privilege::Update);
-    let Some((id, _)) = required.iter().find(|(id, privilege)| reads_rows(*privilege) && hides_data(*id)) else {
+    let Some((id, _)) = read_set.list_privileges().find(|(id, privilege)| reads_rows(*privilege) && hides_data(*id))
+    else {
         return error;
     };
-    let name = crate::introspection::format_collection_name(catalog, *id);
+    let name = crate::introspection::format_collection_name(catalog, id);
     SqlError::new(error.state, describe_state(error.state))
         .with_detail(format!("Values are omitted, because role \"{}\" may not read the tables of {name}.", user.name))
         .with_hint("Run the statement as a role that has SELECT on those tables to see the full error.")

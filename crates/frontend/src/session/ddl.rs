@@ -66,17 +66,17 @@ impl Session {
     }
 
     /// Commits `ddl` together with `rows`. The client has seen its effect, so that must still be the same.
-    /// `guard` precedes its operations.
+    /// `guards` precede its operations.
     pub(super) async fn commit_observed_ddl(
         &mut self,
         ddl: PendingDdl,
         rows: Option<CommitRequest>,
-        guard: Option<CatalogOp>,
+        guards: Vec<CatalogOp>,
     ) -> SqlResult<()> {
         // In a string of statements, the cached answer is the transaction's own snapshot.
         self.timeline.discard_oracle_answer();
         ddl.check_statements(self.ask_oracle().await?.catalog)?;
-        let operations = Vec::from_iter(guard.into_iter().chain(self.collect_operations(&ddl)?));
+        let operations = Vec::from_iter(guards.into_iter().chain(self.collect_operations(&ddl)?));
         let Some(mut request) = rows else { return self.commit_operations(operations).await? };
         // The coordinator refuses a transaction with rows without a reason.
         let catalog = self.frontend.node.control.get_metadata().catalog.clone();

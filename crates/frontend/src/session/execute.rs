@@ -78,8 +78,10 @@ impl Session {
             (PortalState::Unstarted, None) => {
                 let source = Box::pin(self.start_statement(portal, position)).await?;
                 if let Some((source, described)) = source.as_ref().zip(portal.prepared.compiled.columns.as_ref()) {
-                    self.replace_description(described, &source.columns, &portal.formats)?;
-                    portal.prepared.record_description(&source.columns);
+                    if !portal.prepared.is_undescribed(position) {
+                        self.replace_description(described, &source.columns, &portal.formats)?;
+                        portal.prepared.record_description(&source.columns);
+                    }
                     portal.actual_columns = Some(source.columns.clone());
                 }
                 source
@@ -113,6 +115,8 @@ impl Session {
             (portal.prepared, portal.parameters) =
                 self.run_computation(|session| session.bind_arguments(name, arguments, &portal.parameters)).await??;
             portal.has_named_statement = true;
+            // A description of `EXECUTE` has the columns of its target.
+            portal.prepared.is_described.store(true, std::sync::atomic::Ordering::Relaxed);
             if self.needs_revocation_check() {
                 self.wait_and_fail_if_revoked(&portal.prepared).await?;
             }

@@ -100,17 +100,19 @@ impl Session {
     pub(super) fn handle_describe(&mut self, target: Target<'_>) -> SqlResult<()> {
         let text_formats = Formats::default();
         self.portals.record_description(&target);
-        let (compiled, actual_columns, formats) = match target {
+        let (prepared, actual_columns, formats) = match target {
             Target::Statement(name) => {
                 let prepared = self.statements.get_statement(name)?;
                 self.connection.output.write_parameter_description(prepared.get_parameter_types());
-                (&prepared.compiled, None, &text_formats)
+                (prepared, None, &text_formats)
             }
             Target::Portal(name) => {
                 let portal = self.portals.get_portal(name)?;
-                (&portal.prepared.compiled, portal.actual_columns.as_ref(), &portal.formats)
+                (&portal.prepared, portal.actual_columns.as_ref(), &portal.formats)
             }
         };
+        prepared.is_described.store(true, std::sync::atomic::Ordering::Relaxed);
+        let compiled = &prepared.compiled;
         match actual_columns.or(compiled.columns.as_ref()) {
             Some(columns) => self.connection.output.write_row_description(columns, formats),
             None => match self.find_result_columns(compiled) {

@@ -2,11 +2,12 @@
 //!
 //! An error such as 42703 is a read of the catalog, and the client has seen it. A transaction that writes is serialized
 //! at its commit, so it commits only if each such statement has the same error in the catalog of that time.
-//! Likewise, DDL that `ROLLBACK TO` has discarded must still succeed.
+//! Likewise, DDL that `ROLLBACK TO` has discarded must still succeed. The session checks both in the current catalog, and
+//! the cut then checks only what those statements have read, so unrelated DDL does not abort the commit.
 
 use std::sync::Arc;
 
-use tidemark_catalog::{Catalog, CatalogOp, build_concurrent_ddl_error};
+use tidemark_catalog::{Catalog, CatalogOp, build_concurrent_ddl_error, count_message_bytes};
 use tidemark_repr::{ScalarType, SqlError, SqlResult};
 use tidemark_sql::BindContext;
 
@@ -17,6 +18,8 @@ use crate::statement::{Action, Parsed, is_transient_error};
 /// These two bound the memory of a transaction, and the compilations at its commit. Beyond them any DDL conflicts.
 const MAX_STATEMENT_COUNT: usize = 256;
 const MAX_TEXT_BYTES: usize = 1 << 20;
+/// Larger guards are replaced by one that requires the catalog's version.
+const MAX_GUARD_BYTES: usize = 1 << 20;
 
 struct FailedStatement {
     parsed: Arc<Parsed>,
@@ -30,19 +33,28 @@ struct FailedStatement {
 }
 
 impl FailedStatement {
-    /// Returns whether the statement has the same error in the later `catalog`.
-    fn has_same_error(&self, catalog: &Arc<Catalog>) -> bool {
-        let catalog = match self.pending_ddl.as_ref().map(|ddl| ddl.predict_catalog(catalog)) {
-            None => catalog.clone(),
-            Some(Ok(predicted)) => Arc::new(predicted),
-            Some(Err(_)) => return false,
+    /// If the statement has the same error in the later `committed` catalog, returns the guard under which it keeps it.
+    fn build_guard(&self, committed: &Arc<Catalog>) -> Option<CatalogOp> {
+        let catalog = match &self.pending_ddl {
+            None => committed.clone(),
+            Some(ddl) => Arc::new(ddl.predict_catalog(committed).ok()?),
         };
-        let result = self.parsed.compile(&catalog, &self.context, &self.parameter_hints).and_then(|compiled| {
-            let Action::Ddl(plan) = &compiled.action else { return Ok(()) };
-            let mut next_catalog = Catalog::clone(&catalog);
-            plan.operations.iter().try_for_each(|operation| next_catalog.apply(operation, 0))
-        });
-        result.is_err_and(|error| (error.state, &error.message) == (self.error.state, &self.error.message))
+        let mut operations =
+            Vec::from_iter(self.pending_ddl.iter().flat_map(PendingDdl::list_guarded_operations).cloned());
+        let read_set = self.parsed.collect_read_set(&catalog, &self.context, &self.parameter_hints);
+        operations.extend(read_set.list_guards());
+        let (error, guard) = match self.parsed.compile(&catalog, &self.context, &self.parameter_hints) {
+            Err(error) if read_set.reads_whole_catalog => (error, CatalogOp::RequireVersion(committed.get_version())),
+            Err(error) => (error, CatalogOp::RequireOutcome { operations, failure: None }),
+            Ok(compiled) => {
+                let Action::Ddl(plan) = &compiled.action else { return None };
+                operations.extend(plan.operations.iter().cloned());
+                let (index, error) = committed.find_failure(&operations)?;
+                let failure = Some((index, error.state));
+                (error, CatalogOp::RequireOutcome { operations, failure })
+            }
+        };
+        ((error.state, &error.message) == (self.error.state, &self.error.message)).then_some(guard)
     }
 }
 
@@ -81,11 +93,29 @@ impl FailedStatements {
         }
     }
 
-    fn have_same_results(&self, catalog: &Arc<Catalog>) -> bool {
-        let version = catalog.get_version();
-        self.overflow_version.is_none_or(|overflow_version| overflow_version == version)
-            && self.reported.iter().all(|failed| failed.catalog_version == version || failed.has_same_error(catalog))
-            && self.discarded_ddl.iter().all(|ddl| ddl.check_statements(catalog.clone()).is_ok())
+    /// If all statements have the same results in `catalog`, returns the guards under which they keep them.
+    fn build_guards(&self, catalog: &Arc<Catalog>) -> Option<Vec<CatalogOp>> {
+        let require_version =
+            |version| (version == catalog.get_version()).then_some(CatalogOp::RequireVersion(version));
+        // An error can also come from outside the catalog, as when no identifiers could be reserved.
+        let failures =
+            self.reported.iter().map(|failed| failed.build_guard(catalog).or(require_version(failed.catalog_version)));
+        let successes = self.discarded_ddl.iter().map(|ddl| {
+            ddl.check_statements(catalog.clone()).ok()?;
+            Some(CatalogOp::RequireOutcome {
+                operations: ddl.list_guarded_operations().cloned().collect(),
+                failure: None,
+            })
+        });
+        let (mut guards, mut byte_count) = (Vec::new(), 0);
+        for guard in self.overflow_version.map(require_version).into_iter().chain(failures).chain(successes) {
+            let guard = guard?;
+            if byte_count <= MAX_GUARD_BYTES && !guards.contains(&guard) {
+                byte_count += count_message_bytes(&guard);
+                guards.push(guard);
+            }
+        }
+        Some(if byte_count > MAX_GUARD_BYTES { vec![CatalogOp::RequireVersion(catalog.get_version())] } else { guards })
     }
 }
 
@@ -113,22 +143,20 @@ impl Session {
         }));
     }
 
-    /// Fails with 40001 unless the transaction's rolled-back statements have their results in the current catalog. If it has
-    /// any, returns the guard with which the commit requires that catalog.
-    pub(super) async fn validate_failed_statements(&mut self) -> SqlResult<Option<CatalogOp>> {
+    /// Fails with 40001 unless the transaction's rolled-back statements have their results in the current catalog. Returns
+    /// the guards with which the commit requires those results.
+    pub(super) async fn validate_failed_statements(&mut self) -> SqlResult<Vec<CatalogOp>> {
         let statements = std::mem::take(self.transaction.failed_statements.get_mut());
         if statements.reported.is_empty()
             && statements.discarded_ddl.is_empty()
             && statements.overflow_version.is_none()
         {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         // In a string of statements, the cached answer is the transaction's own snapshot.
         self.timeline.discard_oracle_answer();
         let catalog = Box::pin(self.ask_oracle()).await?.catalog;
-        match Box::pin(self.run_computation(|_| statements.have_same_results(&catalog))).await? {
-            true => Ok(Some(CatalogOp::RequireVersion(catalog.get_version()))),
-            false => Err(build_concurrent_ddl_error("an object that a rolled-back statement uses changed")),
-        }
+        let guards = Box::pin(self.run_computation(|_| statements.build_guards(&catalog))).await?;
+        guards.ok_or_else(|| build_concurrent_ddl_error("an object that a rolled-back statement uses changed"))
     }
 }

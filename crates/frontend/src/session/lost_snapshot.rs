@@ -33,6 +33,7 @@ impl Session {
 
     /// Returns whether the statement that ended with `error` must run again. The transaction then has no snapshot.
     pub(super) fn discard_lost_snapshot(&mut self, retries: &mut SnapshotRetries, error: Option<&SqlError>) -> bool {
+        let has_raised_floor = std::mem::take(&mut self.transaction.is_snapshot_before_definitions);
         // Unless it is discarded below, the client learns a result of this snapshot.
         if let Some(snapshot) = &mut self.transaction.snapshot {
             snapshot.hold.mark_transaction();
@@ -41,7 +42,8 @@ impl Session {
         let Some((error, snapshot)) = error.zip(self.transaction.snapshot.as_ref()) else { return false };
         let control = &self.frontend.node.control;
         // A stale mode would otherwise select the same time, because the summaries do not show the rebuilt since.
-        let (metadata, mut floor) = (control.get_metadata(), control.get_published().timestamp);
+        let mut floor = if has_raised_floor { snapshot.timestamp + 1 } else { control.get_published().timestamp };
+        let metadata = control.get_metadata();
         let may_retry = match error.state {
             SqlState::SNAPSHOT_TOO_OLD => {
                 retries.rebuild_count += 1;

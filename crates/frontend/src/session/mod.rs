@@ -4,6 +4,7 @@
 //! run concurrently (see [`pipeline`]). Output is sent once per `Sync` or simple query.
 
 mod admission;
+mod catalog_reads;
 mod commands;
 mod computation;
 mod contention;
@@ -17,6 +18,7 @@ mod look_ahead;
 mod lost_snapshot;
 mod modes;
 mod parked_reads;
+mod past_catalogs;
 mod pending_ddl;
 mod pipeline;
 mod portal;

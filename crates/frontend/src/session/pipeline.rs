@@ -19,9 +19,11 @@ use super::leading_reads::has_lagging_input;
 use super::portal::{Portal, PortalState};
 use super::prepare::Prepared;
 use super::query::{QueryRequest, ReadScope};
+use super::snapshot::StatementSnapshot;
 use crate::connection::is_statement_timeout;
 use crate::protocol::{CommandTag, Formats, RowEncoding};
 use crate::statement::Compiled;
+use crate::threads::move_task;
 
 /// The largest number of queries that run at once.
 pub(super) const MAX_PENDING_READ_COUNT: usize = 64;
@@ -161,13 +163,23 @@ impl Session {
         self.send_prefetch(reads.iter().map(PendingRead::as_request), is_final);
         let mut retries = self.count_snapshot_retries();
         let (results, failure, snapshot) = loop {
-            let snapshot = self.select_read_snapshot(reads.iter().map(PendingRead::get_plan), is_final).await?;
-            let failure = self.run_computation(|session| session.recompile_reads(reads, &snapshot.catalog)).await?;
+            let mut snapshot = self.select_read_snapshot(reads.iter().map(PendingRead::get_plan), is_final).await?;
+            let mut failure = self.run_computation(|session| session.recompile_reads(reads, &snapshot.catalog)).await?;
             let valid_reads = &reads[..failure.as_ref().map_or(reads.len(), |(index, _)| *index)];
             // A new plan can read other kinds of relations than the first one. The next iteration pins a snapshot.
             if self.transaction.snapshot.is_none() && valid_reads.iter().any(|read| read.get_plan().needs_timestamp()) {
                 continue;
             }
+            if valid_reads.iter().any(|read| self.is_newer_than_snapshot(read.get_plan(), &snapshot)) {
+                let valid_count = valid_reads.len();
+                move_task(&self.frontend.foreground).await;
+                let refusal = self.rebind_stale_reads(&mut reads[..valid_count], &mut snapshot);
+                if refusal.as_ref().is_some_and(|(_, error)| self.discard_lost_snapshot(&mut retries, Some(error))) {
+                    continue;
+                }
+                failure = refusal.or(failure);
+            }
+            let valid_reads = &reads[..failure.as_ref().map_or(reads.len(), |(index, _)| *index)];
             let mut system_rows = Vec::new();
             for compiled in valid_reads.iter().filter_map(|read| read.recompiled.as_ref()) {
                 let query = &compiled.as_select()?.query;
@@ -213,6 +225,24 @@ impl Session {
             };
             result.map(|recompiled| read.recompiled = recompiled).err().map(|error| (index, error))
         })
+    }
+
+    /// Gives `reads` their plans for the timestamp of `snapshot`. Returns the index and the error of the first without one.
+    fn rebind_stale_reads(
+        &mut self,
+        reads: &mut [PendingRead],
+        snapshot: &mut StatementSnapshot,
+    ) -> Option<(usize, SqlError)> {
+        let mut first_failure = None;
+        // Each failure raises the session floor, so one retry serves all of them.
+        for (index, read) in reads.iter_mut().enumerate() {
+            let compiled = read.recompiled.clone().unwrap_or_else(|| read.prepared.compiled.clone());
+            match self.rebind_stale_query(&read.prepared, compiled, read.has_own_description, snapshot) {
+                Ok(plan) => read.recompiled = Some(plan),
+                Err(error) => first_failure = first_failure.or(Some((index, error))),
+            }
+        }
+        first_failure
     }
 
     async fn send_result(&mut self, read: &PendingRead, rows: Vec<Row>) -> SqlResult<()> {

@@ -32,7 +32,9 @@ pub struct Prepared {
     /// If `parsed` is a [`Template`], the types and values of the literals that its parameters replace.
     literals: Option<(ParameterHints, Row)>,
     /// Whether a later plan may have other result columns than `compiled`.
-    has_variable_columns: bool,
+    pub(super) has_variable_columns: bool,
+    /// Whether the client has asked for a description of the statement or of one of its portals.
+    pub(super) is_described: AtomicBool,
     /// Whether an execution was described with other columns than those of `compiled`.
     pub(super) has_replaced_description: AtomicBool,
 }
@@ -46,6 +48,7 @@ impl Prepared {
             replacement: Mutex::default(),
             literals: None,
             has_variable_columns: false,
+            is_described: AtomicBool::default(),
             has_replaced_description: AtomicBool::default(),
         })
     }
@@ -68,6 +71,7 @@ impl Prepared {
             replacement: Mutex::new(self.get_replacement()),
             literals: self.literals.clone(),
             has_variable_columns: true,
+            is_described: AtomicBool::default(),
             has_replaced_description: AtomicBool::default(),
         }
     }
@@ -186,24 +190,31 @@ impl Session {
         parameter_hints: &[Option<ScalarType>],
     ) -> SqlResult<Arc<Prepared>> {
         self.check_transaction_usable(parsed.as_session_command())?;
-        let compiled = match self.find_catalog().cloned() {
-            Some(catalog) => self.compile_statement(parsed, &catalog, parameter_hints).await??,
+        let mut result = match self.find_catalog().cloned() {
+            Some(catalog) => self.compile_statement(parsed, &catalog, parameter_hints).await?,
             None => {
                 // Almost always this is the current catalog, and the plan is reused below.
                 let metadata = self.frontend.node.control.get_metadata();
                 let is_published = metadata.version <= self.frontend.node.control.get_published().metadata_version;
                 match self.compile_statement(parsed, &metadata.catalog, parameter_hints).await? {
-                    Ok(compiled) if compiled.is_constant() => compiled,
+                    Ok(compiled) if compiled.is_constant() => Ok(compiled),
                     // This plan fixes no types, and is resolved again when the statement starts.
-                    Ok(compiled) if is_published && matches!(compiled.action, Action::CopyFrom(_)) => compiled,
+                    Ok(compiled) if is_published && matches!(compiled.action, Action::CopyFrom(_)) => Ok(compiled),
                     _ => {
                         let catalog = self.ask_oracle().await?.catalog;
-                        self.compile_statement(parsed, &catalog, parameter_hints).await??
+                        self.compile_statement(parsed, &catalog, parameter_hints).await?
                     }
                 }
             }
         };
-        Ok(Prepared::new(Some(parsed.clone()), compiled))
+        // `AS OF` can name what no longer exists.
+        if result.is_err()
+            && let Some(earlier) = Box::pin(self.find_as_of_catalog(parsed)).await?
+        {
+            let compile = |session: &Self| parsed.compile(&earlier, &session.settings.bind_context, parameter_hints);
+            result = self.run_computation(|session| compile(session)).await?.or(result);
+        }
+        Ok(Prepared::new(Some(parsed.clone()), result?))
     }
 
     /// Returns the plan or the error of `parsed`. The outer error is an interruption.
@@ -258,6 +269,7 @@ impl Session {
             replacement: Mutex::default(),
             literals,
             has_variable_columns: false,
+            is_described: AtomicBool::default(),
             has_replaced_description: AtomicBool::default(),
         }))
     }

@@ -5,9 +5,8 @@
 //! with the transaction's own DDL applied to it.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 
-use tidemark_catalog::{Catalog, DEFAULT_ROLE, Item, Privilege, build_concurrent_ddl_error};
+use tidemark_catalog::{Catalog, DEFAULT_ROLE, Privilege, build_concurrent_ddl_error};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Session;
@@ -68,39 +67,23 @@ impl Session {
 
     /// Fails unless the user may run `compiled`, a plan for the transaction's `catalog`, in the `latest` committed one.
     fn check_privileges(&self, compiled: &Compiled, catalog: &Catalog, latest: &Catalog) -> SqlResult<()> {
+        // The commit checks those of DDL.
+        let privileges = compiled.read_set.list_privileges().filter(|_| !matches!(compiled.action, Action::Ddl(_)));
         let user = &self.settings.bind_context.user.name;
         let is_superuser = latest.is_superuser(user);
         let latest = match self.transaction.pending_ddl.as_ref().filter(|ddl| ddl.has_changes()) {
             None => Cow::Borrowed(latest),
-            Some(_) if is_superuser || compiled.privileges.is_empty() => return Ok(()),
+            Some(_) if is_superuser || privileges.clone().next().is_none() => return Ok(()),
             Some(ddl) => Cow::Owned(ddl.predict_catalog(latest)?),
         };
-        for &(id, privilege) in &compiled.privileges {
-            let item = catalog.require_item(id)?;
-            let Some(latest_item) = find_successor(item, &latest) else {
-                // The grants of a dropped relation are unknown, and no worker refuses the read of a plain view.
-                if is_superuser {
-                    continue;
-                }
-                return Err(build_dropped_error(item));
-            };
-            latest.check_item_privilege(user, latest_item, privilege)?;
-            if privilege == Privilege::Select {
-                check_replaced_views(item, catalog, &latest)?;
-            }
+        let checked = catalog.clone().with_privileges_of(&latest);
+        for (id, privilege) in privileges {
+            checked.check_item_privilege(user, catalog.require_item(id)?, privilege)?;
             // The plan has no barrier and its errors are not redacted for a table that was readable in `catalog`.
-            if privilege == Privilege::Select && !is_superuser {
-                let hidden_tables = catalog.list_hidden_tables(user, id);
-                let is_newly_hidden = |table: &&std::sync::Arc<Item>| {
-                    !hidden_tables.contains(&table.id)
-                        && latest
-                            .get_item(table.id)
-                            .is_some_and(|table| latest.check_item_privilege(user, table, privilege).is_err())
-                };
-                let inputs = catalog.list_transitive_dependencies(id);
-                if let Some(table) = inputs.into_iter().filter(|item| item.as_table().is_some()).find(is_newly_hidden) {
-                    return Err(build_concurrent_ddl_error(format_args!("SELECT on {} was revoked", table.name)));
-                }
+            if privilege == Privilege::Select
+                && let Some(table) = checked.find_newly_hidden_table(catalog, user, id)
+            {
+                return Err(build_concurrent_ddl_error(format_args!("SELECT on {} was revoked", table.name)));
             }
         }
         Ok(())
@@ -108,35 +91,6 @@ impl Session {
 
     /// Returns an `error` of executing `compiled`, which is valid for `catalog`, as the user may see it.
     pub(super) fn redact_error(&self, error: SqlError, compiled: &Compiled, catalog: &Catalog) -> SqlError {
-        redact_error(error, catalog, &self.settings.bind_context.user, &compiled.privileges)
+        redact_error(error, catalog, &self.settings.bind_context.user, &compiled.read_set)
     }
-}
-
-/// Fails unless, in `latest`, the owner of `root` and of each view below it may select from the inputs that the view has
-/// in `catalog`. The statement runs those definitions, whose successors can have other inputs.
-fn check_replaced_views(root: &Item, catalog: &Catalog, latest: &Catalog) -> SqlResult<()> {
-    let mut pending = BTreeSet::from([root.id]);
-    // Dependencies have smaller identifiers, so descending order visits each item once.
-    while let Some(id) = pending.pop_last() {
-        let view = catalog.require_item(id)?;
-        for input in catalog.list_read_inputs(view) {
-            pending.insert(input.id);
-            if latest.has_ownership(&view.owner, &input.owner) {
-                continue;
-            }
-            let input = find_successor(input, latest).ok_or_else(|| build_dropped_error(input))?;
-            latest.check_view_input(view, input)?;
-        }
-    }
-    Ok(())
-}
-
-fn build_dropped_error(item: &Item) -> SqlError {
-    SqlError::new(SqlState::UNDEFINED_TABLE, format!("\"{}\" was dropped", item.name.item))
-}
-
-/// Returns `item` in the later `catalog`, or the view that has replaced it and inherited its grants.
-fn find_successor<'a>(item: &Item, catalog: &'a Catalog) -> Option<&'a Item> {
-    let successor = catalog.find_item(&item.name.schema, &item.name.item)?;
-    (successor.get_ordinal() == item.get_ordinal()).then_some(successor)
 }

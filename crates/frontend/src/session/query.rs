@@ -2,16 +2,14 @@
 
 use std::collections::VecDeque;
 use std::pin::pin;
-use std::sync::Arc;
 
-use tidemark_catalog::{Catalog, Item};
+use tidemark_catalog::Catalog;
 use tidemark_expr::{Context, ContextValue, ScalarExpr};
 use tidemark_protocol::sessions::{Signal, SignalAuthority};
 use tidemark_query::{PreparedQuery, StatementContext, Transaction, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState};
 use tidemark_sql::plan::{Effect, SubscribePlan};
-use tidemark_timeline::Isolation;
 
 use super::Session;
 use super::computation::try_polls;
@@ -29,7 +27,7 @@ use crate::settings::DEFINITIONS;
 use crate::statement::{Action, Compiled, Select};
 use crate::subscribe::{
     ResumeToken, SubscribedQuery, Subscription, SubscriptionRequest, check_archived_views, check_position,
-    check_resume_time, check_same_rows, find_upgrade_after, wait_until_in_lineage,
+    check_resume_time, find_upgrade_after, wait_until_in_lineage,
 };
 use crate::threads::{MAX_SESSION_THREAD_WORK_BYTES, move_task};
 
@@ -62,7 +60,7 @@ impl Session {
     /// An interruption is the error of the first query without a result.
     pub(super) async fn run_queries<'a>(
         &mut self,
-        requests: impl Iterator<Item = QueryRequest<'a>>,
+        requests: impl Iterator<Item = QueryRequest<'a>> + Clone,
         snapshot: &StatementSnapshot,
         system_rows: &[(String, Vec<Row>)],
         scope: ReadScope,
@@ -71,19 +69,15 @@ impl Session {
         if scope == ReadScope::Transaction && self.transaction.snapshot.is_some() {
             self.ensure_work();
         }
+        if scope != ReadScope::Historical {
+            requests.clone().for_each(|request| self.transaction.record_names(&request.compiled.read_set));
+        }
         let unrecorded_work = Transaction::new(true);
         let work =
             self.transaction.work.as_deref().filter(|_| scope != ReadScope::Historical).unwrap_or(&unrecorded_work);
         let (values, report) = (borrow_context!(self, snapshot.timestamp), WaitReport::default());
-        let is_stale = scope != ReadScope::Historical && self.settings.isolation != Isolation::StrictSerializable;
         let queries: smallvec::SmallVec<[_; 1]> = requests
             .map(|request| {
-                if let Some(held) = self.transaction.snapshot.as_ref().filter(|_| is_stale) {
-                    self.timeline.check_definitions(request.compiled, &snapshot.catalog, held)?;
-                }
-                if !work.is_read_only() {
-                    self.transaction.skipped_names.extend(request.compiled.definitions.skipped_names.iter().cloned());
-                }
                 let query = &request.compiled.as_select()?.query;
                 if !query.get_collections().is_empty() {
                     self.transaction.has_read |= scope != ReadScope::Historical;
@@ -149,19 +143,24 @@ impl Session {
     }
 
     async fn run_select(&mut self, prepared: &Prepared, select: &Select, parameters: &Row) -> SqlResult<Vec<Row>> {
-        let (snapshot, _hold, scope) = match self.evaluate_timestamp(select.as_of.as_ref(), parameters, "AS OF").await?
-        {
-            Some(as_of) => {
-                let (snapshot, hold) = self.select_historical_snapshot(prepared, Some(as_of)).await?;
-                (snapshot, Some(hold), ReadScope::Historical)
-            }
-            None => {
-                let compiled = prepared.compiled.get_row_source();
-                self.send_prefetch(std::iter::once(QueryRequest { compiled, parameters }), false);
-                (self.select_statement_snapshot(prepared).await?, None, ReadScope::Transaction)
-            }
-        };
-        let compiled = self.run_computation(|session| session.resolve_plan(prepared, &snapshot.catalog)).await??;
+        let (mut snapshot, _hold, scope) =
+            match self.evaluate_timestamp(select.as_of.as_ref(), parameters, "AS OF").await? {
+                Some(as_of) => {
+                    let (snapshot, hold) = self.select_historical_snapshot(prepared, Some(as_of), None).await?;
+                    (snapshot, Some(hold), ReadScope::Historical)
+                }
+                None => {
+                    let compiled = prepared.compiled.get_row_source();
+                    self.send_prefetch(std::iter::once(QueryRequest { compiled, parameters }), false);
+                    (self.select_statement_snapshot(prepared).await?, None, ReadScope::Transaction)
+                }
+            };
+        let mut compiled = self.run_computation(|session| session.resolve_plan(prepared, &snapshot.catalog)).await??;
+        if scope != ReadScope::Historical && self.is_newer_than_snapshot(&compiled, &snapshot) {
+            move_task(&self.frontend.foreground).await;
+            self.rebind_stale_query(prepared, compiled, prepared.has_variable_columns, &mut snapshot)?;
+            compiled = self.resolve_plan(prepared, &snapshot.catalog)?;
+        }
         let compiled = compiled.get_row_source();
         let select = compiled.as_select()?;
         let _history_hold = matches!(scope, ReadScope::Historical).then(|| {
@@ -199,53 +198,14 @@ impl Session {
         &mut self,
         prepared: &Prepared,
         as_of: Option<tidemark_repr::Timestamp>,
+        up_to: Option<tidemark_repr::Timestamp>,
     ) -> SqlResult<(StatementSnapshot, tidemark_timeline::SnapshotHold)> {
         self.check_no_pending_ddl()?;
         // The wait for a future `as_of` comes first, so that names resolve in a catalog of at least that time.
         let current = self.select_snapshot(&TimestampRequest { as_of, ..TimestampRequest::STRICT }).await?;
-        let compiled = self.resolve_plan(prepared, &current.catalog)?;
-        let source = compiled.get_row_source();
-        let mut collections = source.dependencies.clone();
-        // An input that the optimizer has removed needs to exist, but no subscription holds its history.
-        let is_newer = |item: &Item| current.catalog.get_first_timestamp(item) > current.timestamp;
-        collections
-            .retain(|id| current.catalog.get_item(*id).is_some_and(|item| !item.is_collection() || is_newer(item)));
-        match &source.action {
-            Action::Subscribe(plan) => collections.extend(plan.relation.list_collections()),
-            _ => collections.extend(source.as_select()?.query.get_collections()),
-        }
-        self.check_readable(&current, &collections)?;
-        let catalog = self.select_historical_catalog(prepared, source, &current.catalog, current.timestamp)?;
+        let catalog = self.select_historical_catalog(prepared, &current.catalog, current.timestamp, up_to)?;
+        self.check_readable(&current, &self.resolve_plan(prepared, &catalog)?.list_collections())?;
         Ok((StatementSnapshot { timestamp: current.timestamp, catalog }, current.hold))
-    }
-
-    /// Returns the catalog in which `prepared` reads at `timestamp`. `source` is its plan for the `current` one.
-    fn select_historical_catalog(
-        &self,
-        prepared: &Prepared,
-        source: &Compiled,
-        current: &Arc<Catalog>,
-        timestamp: tidemark_repr::Timestamp,
-    ) -> SqlResult<Arc<Catalog>> {
-        let Err(refusal) = current.check_definitions(&source.definitions, timestamp) else {
-            return Ok(current.clone());
-        };
-        let earlier = Arc::new(current.remove_later_columns(&source.definitions, timestamp));
-        earlier.check_definitions(&source.definitions, timestamp)?;
-        let convert_error =
-            |error: SqlError| if error.state == SqlState::QUERY_CANCELED { error } else { refusal.clone() };
-        if let Action::Subscribe(plan) = &source.action {
-            let earlier_plan = self.resolve_plan(&prepared.with_variable_columns(), &earlier).map_err(convert_error)?;
-            let earlier_plan = earlier_plan.get_row_source();
-            let comparison = check_same_rows(source, current, earlier_plan, &earlier);
-            let count_columns = |compiled: &Compiled| compiled.columns.as_ref().map(|columns| columns.len());
-            // A subscriber that resumes across `ADD COLUMN` needs the new column's values, which arrive as updates.
-            if count_columns(earlier_plan) == count_columns(source) || (!plan.with_snapshot && comparison.is_ok()) {
-                return comparison.map(|()| current.clone());
-            }
-        }
-        self.resolve_plan(prepared, &earlier).map_err(convert_error)?;
-        Ok(earlier)
     }
 
     /// Evaluates the `expression` of `RESUME AFTER`. Fails with 72000 if the token belongs to another history.
@@ -278,9 +238,9 @@ impl Session {
         let deployment = deployment.as_ref().and_then(|row| row.get_datum(0).as_text());
         let current_catalog = self.ask_oracle().await?.catalog;
         check_position(plan, deployment, self.frontend.node.deployment_identity, &current_catalog)?;
-        let (StatementSnapshot { timestamp, catalog }, hold) = self.select_historical_snapshot(prepared, as_of).await?;
-        let (read_timestamp, current_catalog) =
-            self.ask_oracle().await.map(|answer| (answer.timestamp, answer.catalog))?;
+        let (StatementSnapshot { timestamp, catalog }, hold) =
+            self.select_historical_snapshot(prepared, as_of, up_to).await?;
+        let read_timestamp = self.ask_oracle().await?.timestamp;
         // A subscription can outlive any snapshot hold that is reasonable.
         self.timeline.discard_oracle_answer();
         if let Some(up_to) = up_to.filter(|&up_to| up_to < timestamp) {
@@ -302,15 +262,13 @@ impl Session {
         }
         move_task(&self.frontend.background).await;
         let (parameters, context) = (&parameters.unpack(), &borrow_context!(self, timestamp));
-        let (user, privileges) = (&self.settings.bind_context.user, &compiled.get_row_source().privileges);
-        let mut query = prepared.parsed.clone().map(|parsed| {
-            SubscribedQuery::new(parsed, self.settings.bind_context.clone(), compiled.clone(), &catalog, up_to)
-        });
-        if let Some(query) = &mut query {
-            // `catalog` can lack the columns that were added after `timestamp`.
-            self.connection.run_interruptibly(|| query.check_columns(&current_catalog))??;
-        }
-        let access = ReadAccess::new(&self.frontend.node.control, &catalog, user, privileges, query);
+        let bind_context = &self.settings.bind_context;
+        let query = prepared
+            .parsed
+            .as_ref()
+            .map(|parsed| SubscribedQuery::new(parsed, bind_context, &compiled, &catalog, up_to));
+        let access =
+            ReadAccess::new(&self.frontend.node.control, &catalog, &bind_context.user, &compiled.read_set, query);
         let request =
             SubscriptionRequest { plan, catalog, access, as_of: hold, up_to, read_timestamp, parameters, context };
         let mut subscription =
@@ -333,8 +291,13 @@ impl Session {
                     let settings =
                         DEFINITIONS.iter().map(|definition| Ok((definition, context.get_setting(definition.name)?)));
                     let settings = settings.collect::<SqlResult<Vec<_>>>()?;
-                    let rows =
-                        build_runtime_rows(&self.frontend, name, catalog, &self.settings.bind_context.user, &settings);
+                    let rows = build_runtime_rows(
+                        &self.frontend,
+                        name,
+                        catalog.get_current(),
+                        &self.settings.bind_context.user,
+                        &settings,
+                    );
                     self.connection.wait_for(Box::pin(rows)).await??
                 }
             };

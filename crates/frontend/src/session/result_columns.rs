@@ -16,6 +16,19 @@ use crate::protocol::{Formats, Output};
 use crate::statement::Action;
 
 impl Prepared {
+    fn has_as_of(&self) -> bool {
+        match &self.compiled.action {
+            Action::Select(select) => select.as_of.is_some(),
+            Action::Subscribe(plan) => plan.has_start_time(),
+            _ => false,
+        }
+    }
+
+    /// Returns whether this is an `AS OF` statement of the extended protocol whose client was never told of any columns.
+    pub(super) fn is_undescribed(&self, position: Position) -> bool {
+        position == Position::Extended && self.has_as_of() && !self.is_described.load(Ordering::Relaxed)
+    }
+
     /// Records that the client has been told of the `actual` columns for one execution.
     pub(super) fn record_description(&self, actual: &Arc<[Column]>) {
         if self.compiled.columns.as_ref().is_some_and(|first| !Arc::ptr_eq(first, actual) && first != actual) {
@@ -37,12 +50,7 @@ impl Session {
     /// Returns whether the client takes the columns of `portal` from a description of this execution.
     pub(super) fn has_own_description(&self, portal: &Portal, position: Position) -> bool {
         // As in PostgreSQL, DDL makes a named statement fail. With `AS OF`, preparing it again would not help.
-        let has_as_of = match &portal.prepared.compiled.action {
-            Action::Select(select) => select.as_of.is_some(),
-            Action::Subscribe(plan) => plan.has_start_time(),
-            _ => false,
-        };
-        (!portal.has_named_statement || has_as_of)
+        (!portal.has_named_statement || portal.prepared.has_as_of())
             && (position != Position::Extended || self.portals.is_last_described(portal))
             && portal.formats.is_uniform()
     }
@@ -51,6 +59,7 @@ impl Session {
     pub(super) fn may_change_columns(&self, portal: &Portal, position: Position) -> bool {
         let compiled = &portal.prepared.compiled;
         match &compiled.columns {
+            Some(_) if portal.prepared.is_undescribed(position) => portal.formats.is_uniform(),
             Some(columns) => {
                 self.has_own_description(portal, position)
                     && self.find_unsent_description(columns, &portal.formats).is_some()

@@ -65,21 +65,6 @@ impl SessionTimeline {
         self.discard_oracle_answer();
     }
 
-    /// Fails with 72000 if `compiled`, a plan for the transaction's `catalog`, uses a definition that is newer than the
-    /// stale `snapshot`. The session's next snapshot is then recent enough.
-    pub fn check_definitions(
-        &mut self,
-        compiled: &Compiled,
-        catalog: &Catalog,
-        snapshot: &ReadSnapshot,
-    ) -> SqlResult<()> {
-        let has_ddl = !std::ptr::eq(catalog, &*snapshot.catalog);
-        let expanded = has_ddl.then(|| catalog.expand_uncommitted_views(&compiled.definitions, &snapshot.catalog));
-        let definitions = expanded.as_ref().unwrap_or(&compiled.definitions);
-        let result = snapshot.catalog.check_definitions(definitions, snapshot.timestamp);
-        result.inspect_err(|_| self.raise_floor(snapshot.catalog.get_definition_timestamp(definitions)))
-    }
-
     /// Remembers the `inputs` of a transaction that has ended.
     pub fn record_inputs(&mut self, inputs: BTreeSet<CollectionId>) {
         if !inputs.is_empty() {
@@ -184,22 +169,19 @@ impl Session {
             };
             if self.transaction.snapshot.is_none() && self.transaction.pending_ddl.is_none() {
                 for plan in plans.filter(|plan| !plan.is_constant()) {
-                    self.timeline.raise_floor(catalog.get_definition_timestamp(&plan.definitions));
+                    self.timeline.raise_floor(plan.read_set.find_last_change(&catalog));
                 }
             }
             let timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
             return Ok(StatementSnapshot { timestamp, catalog });
         }
         if self.settings.isolation != Isolation::StrictSerializable {
-            for plan in plans.clone() {
+            for plan in plans {
                 if let Action::Select(select) = &plan.action {
                     self.transaction.inputs.extend(select.query.get_collections());
                 }
             }
             if self.transaction.snapshot.is_none() {
-                // The use of a definition is an observation of the timestamp of its DDL.
-                let catalog = Box::pin(self.ask_oracle()).await?.catalog;
-                plans.for_each(|plan| self.timeline.raise_floor(catalog.get_definition_timestamp(&plan.definitions)));
                 let snapshot = Box::pin(self.select_stale_snapshot(is_final)).await?;
                 self.pin_snapshot(snapshot);
             }
@@ -226,6 +208,8 @@ impl Session {
     pub(super) fn pin_snapshot(&mut self, snapshot: ReadSnapshot) {
         self.connection.get_handle().activity.lock().held_timestamp = Some(snapshot.timestamp);
         self.transaction.snapshot = Some(snapshot);
+        // The client has seen no result of an earlier snapshot of this transaction.
+        self.transaction.catalog_reads = Default::default();
         self.update_idle_timeout();
     }
 

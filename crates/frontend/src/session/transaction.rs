@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_catalog::QualifiedName;
 use tidemark_client::{ReadSnapshot, WritePermit};
+use tidemark_catalog::{CatalogReadSet, build_concurrent_ddl_error};
 use tidemark_protocol::write::CommitRequest;
 use tidemark_query::Transaction;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, planted};
@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::Session;
 use super::admission::count_written_rows;
+use super::catalog_reads::CatalogReads;
 use super::contention::ConflictedBlock;
 use super::failed_statements::FailedStatements;
 use super::pending_ddl::PendingDdl;
@@ -59,8 +60,10 @@ pub struct TransactionState {
     pub is_snapshot_unconfirmed: bool,
     /// The collections read so far, in a stale mode.
     pub inputs: BTreeSet<CollectionId>,
-    /// The names that the search path has skipped for its statements. `ROLLBACK TO` keeps them, as it keeps the reads.
-    pub skipped_names: BTreeSet<QualifiedName>,
+    /// Whether a statement has found no meaning at `snapshot`, and has raised the session floor to a time with one.
+    pub is_snapshot_before_definitions: bool,
+    /// `ROLLBACK TO` keeps them, as it keeps the reads of rows.
+    pub(super) catalog_reads: CatalogReads,
     /// `ROLLBACK TO` keeps these too.
     pub(super) failed_statements: Mutex<FailedStatements>,
     /// The reads and writes of rows so far.
@@ -81,6 +84,15 @@ impl TransactionState {
     /// Returns whether the client is in a transaction block, or an implicit transaction has a snapshot.
     pub fn is_open(&self) -> bool {
         self.block != Block::Implicit || self.snapshot.is_some()
+    }
+
+    /// Makes a commit with changes require that the relation names in `read_set` keep their meaning.
+    pub fn record_names(&mut self, read_set: &Arc<CatalogReadSet>) {
+        if let Some(snapshot) =
+            self.snapshot.as_ref().filter(|_| self.work.as_ref().is_some_and(|work| !work.is_read_only()))
+        {
+            self.catalog_reads.record_statement(read_set, &snapshot.catalog);
+        }
     }
 
     /// Returns whether a savepoint is active.
@@ -182,13 +194,9 @@ impl Session {
         let mut request = work.zip(snapshot.as_ref()).and_then(|(work, ReadSnapshot { catalog, .. })| {
             work.into_commit_request(catalog, ddl.as_ref().map_or(catalog, |ddl| &ddl.catalog))
         });
-        let skipped_names = std::mem::take(&mut self.transaction.skipped_names);
+        let mut catalog_reads = std::mem::take(&mut self.transaction.catalog_reads);
         if let Some((request, snapshot)) = request.as_mut().zip(snapshot.as_ref()) {
-            request.dependencies.add_skipped_names(
-                skipped_names,
-                &self.settings.bind_context.user.name,
-                &snapshot.catalog,
-            );
+            request.dependencies.conditions.extend(catalog_reads.take_conditions(&snapshot.catalog));
         }
         if self.transaction.is_snapshot_unconfirmed {
             self.transaction.is_snapshot_unconfirmed = false;
@@ -196,15 +204,19 @@ impl Session {
         }
         let has_changes = request.as_ref().is_some_and(|request| !request.writes.is_empty())
             || ddl.as_ref().is_some_and(PendingDdl::has_changes);
-        let guard = if has_changes { self.validate_failed_statements().await? } else { None };
+        if let Some(snapshot) = snapshot.as_ref().filter(|_| has_changes && catalog_reads.has_earlier_definitions) {
+            self.timeline.raise_floor(snapshot.catalog.get_change_timestamp());
+            return Err(build_concurrent_ddl_error("a definition that a query used changed"));
+        }
+        let guards = if has_changes { self.validate_failed_statements().await? } else { Vec::new() };
         match (ddl, request) {
             (None, None) => Ok(()),
             (None, Some(mut request)) => {
-                request.dependencies.operations.extend(guard);
+                request.dependencies.operations.extend(guards);
                 self.commit_request(request).await
             }
             (Some(ddl), None) if is_repeatable => Box::pin(self.commit_repeatable_ddl(ddl)).await,
-            (Some(ddl), request) => Box::pin(self.commit_observed_ddl(ddl, request, guard)).await,
+            (Some(ddl), request) => Box::pin(self.commit_observed_ddl(ddl, request, guards)).await,
         }
     }
 

@@ -11,7 +11,7 @@ use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
 use tidemark_sql::plan::CopyFromPlan;
-use tidemark_timeline::{Backoff, Isolation};
+use tidemark_timeline::Backoff;
 use tokio::time::{Instant, timeout};
 
 use super::Session;
@@ -241,14 +241,11 @@ impl Session {
     ) -> SqlResult<MutationResult> {
         let snapshot = self.ensure_snapshot().await?;
         let compiled = self.resolve_plan(prepared, &snapshot.catalog)?;
-        let is_stale = self.settings.isolation != Isolation::StrictSerializable;
         let system_rows = match &compiled.action {
             Action::Mutate { mutation, .. } => {
                 let is_read = !mutation.get_query().get_collections().is_empty();
-                if let Some(held) = self.transaction.snapshot.as_ref().filter(|_| is_read && is_stale) {
-                    // As for any conflict of a write, the client repeats the transaction.
-                    let result = self.timeline.check_definitions(&compiled, &snapshot.catalog, held);
-                    result.map_err(|error| SqlError::new(SqlState::SERIALIZATION_FAILURE, error.message.clone()))?;
+                if is_read {
+                    self.check_stale_write(&compiled, &snapshot.catalog)?;
                 }
                 self.transaction.has_read |= is_read;
                 self.load_system_rows(mutation.get_query(), &snapshot.catalog).await?
@@ -257,7 +254,7 @@ impl Session {
         };
         let clock = self.ensure_work().get_scheduled_clock().unwrap_or(snapshot.timestamp);
         self.transaction.has_written = true;
-        self.transaction.skipped_names.extend(compiled.definitions.skipped_names.iter().cloned());
+        self.transaction.record_names(&compiled.read_set);
         let (values, parameters, report) = (borrow_context!(self, clock), parameters.unpack(), WaitReport::default());
         let context = build_statement_context(&self.frontend, &snapshot, &parameters, &values, &system_rows, &report);
         let (work, source) = (self.transaction.work.as_deref_mut(), &self.frontend.source);

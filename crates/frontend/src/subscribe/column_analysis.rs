@@ -120,15 +120,15 @@ impl RowProperties {
 
     /// Returns whether an added column can order two rows that are equal in `key` and `order`, but differ in an earlier
     /// column. Ties are broken by the whole row, in which an added column follows the earlier ones of its own table, but
-    /// can precede those of another input.
+    /// can precede those of another input. It is compared only between rows that are equal in all columns before it.
     fn has_changed_ties<'a>(&self, key: &[usize], order: impl IntoIterator<Item = &'a ColumnOrder>) -> bool {
         let sort_columns = Vec::from_iter(order.into_iter().map(|item| item.column).chain(key.iter().copied()));
-        let tied_variables = self.compute_closure(sort_columns.iter().copied());
-        let can_differ = |column: &ColumnProperties| column.is_added && !tied_variables.contains(&column.variable);
-        let Some(first_index) = self.columns.iter().position(can_differ) else { return false };
-        self.combines_rows
-            && self.columns[first_index..].iter().any(|column| !column.is_added)
-            && !self.compute_closure((0..first_index).chain(sort_columns)).contains(&self.identity)
+        let last_earlier_index = self.columns.iter().rposition(|column| !column.is_added).unwrap_or(0);
+        let can_break_tie = |index: usize| {
+            let tied_variables = self.compute_closure((0..index).chain(sort_columns.iter().copied()));
+            !tied_variables.contains(&self.columns[index].variable)
+        };
+        self.combines_rows && (0..last_earlier_index).filter(|index| self.columns[*index].is_added).any(can_break_tie)
     }
 }
 

@@ -1,20 +1,18 @@
 //! Ends a subscription, and refuses its resume, once DDL has changed the meaning of its query.
 //!
-//! A dataflow never changes, but a resume binds the statement again. With another plan it would retract rows that the
-//! subscriber never received.
+//! A dataflow never changes, but a resume binds the statement again, in the catalog of its position. With another plan it
+//! would retract rows that the subscriber never received.
 //!
 //! # Invariant
 //!
-//! At each position from which a resume is accepted, the subscriber has the rows of the resume's plan, apart from added
-//! result columns. Two rules give that:
-//!
-//! - A subscription passes a time only if its statement has the same rows in a catalog of that time or a later one.
-//! - A resume is accepted only if no name has changed its meaning since the position ([`Catalog::check_definitions`]),
-//!   and if its plan has the same rows as the plan for the columns of the position.
+//! A subscription, running or resumed, passes a time only if its statement has the same rows in the catalog of that time,
+//! apart from added result columns, or is invalid there. No resume starts at a time when it is invalid. So at each
+//! position from which a resume is accepted, the subscriber has the rows of the resume's plan.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, CatalogReadSet};
 use tidemark_expr::RelationExpr;
 use tidemark_repr::{CollectionId, Column, Row, ScalarType, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_sql::optimizer::optimize;
@@ -28,132 +26,136 @@ pub struct SubscribedQuery {
     parsed: Arc<Parsed>,
     context: Arc<BindContext>,
     compiled: Arc<Compiled>,
-    /// The time of the last column that its tables have in `compiled`.
-    column_timestamp: Timestamp,
-    /// The columns that were added through this time change no row.
-    checked_column_timestamp: Timestamp,
-    /// The [`Catalog::get_name_timestamp`] of the last catalog in which its names had their meaning.
-    checked_name_timestamp: Timestamp,
-    /// The last time before `UP TO`.
-    last_timestamp: Timestamp,
+    /// The catalog of `compiled`.
+    catalog: Catalog,
+    /// The read set of the statement in the last catalog that had to be compared, and gave the same rows.
+    validated_read_set: Arc<CatalogReadSet>,
+    up_to: Timestamp,
 }
 
 impl SubscribedQuery {
     /// `compiled` is the plan of `parsed` for `context` and `catalog`.
     pub fn new(
-        parsed: Arc<Parsed>,
-        context: Arc<BindContext>,
-        compiled: Arc<Compiled>,
+        parsed: &Arc<Parsed>,
+        context: &Arc<BindContext>,
+        compiled: &Arc<Compiled>,
         catalog: &Catalog,
         up_to: Option<Timestamp>,
     ) -> Self {
-        let definitions = &compiled.get_row_source().definitions;
-        let column_timestamp = catalog.get_last_column_timestamp(definitions, Timestamp::MAX);
         Self {
-            column_timestamp,
-            checked_column_timestamp: column_timestamp,
-            checked_name_timestamp: catalog.get_name_timestamp(definitions),
-            last_timestamp: up_to.map_or(Timestamp::MAX, |up_to| up_to.saturating_sub(1)),
-            parsed,
-            context,
-            compiled,
+            parsed: parsed.clone(),
+            context: context.clone(),
+            compiled: compiled.clone(),
+            catalog: catalog.without_history(),
+            validated_read_set: compiled.read_set.clone(),
+            up_to: up_to.unwrap_or(Timestamp::MAX),
         }
     }
 
-    /// Fails with 72000 if the statement can have other rows in the later `catalog`. If `*` only gives it further result
-    /// columns, the subscription continues with the original ones. `checked_catalog` is the last one that passed this check.
-    pub fn check_meaning(&mut self, checked_catalog: &Arc<Catalog>, catalog: &Arc<Catalog>) -> SqlResult<()> {
-        self.check_names(checked_catalog, catalog)?;
-        self.check_columns(catalog)
-    }
-
-    fn check_names(&mut self, checked_catalog: &Arc<Catalog>, catalog: &Arc<Catalog>) -> SqlResult<()> {
-        let Compiled { definitions, dependencies, .. } = self.compiled.get_row_source();
-        if let Some(name) = catalog.find_hiding_name(definitions) {
-            let message = format!("\"{}\" now means another relation than the subscription reads", name.item);
-            return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message)
-                .with_hint("Subscribe with a snapshot, or qualify the name with its schema."));
-        }
-        // The binder folds `current_schema()` and casts to `regnamespace` or `regclass` to constants.
-        let name_timestamp = catalog.get_name_timestamp(definitions);
-        if name_timestamp != self.checked_name_timestamp
-            || dependencies.iter().any(|id| catalog.get_item(*id).is_none())
+    /// Fails with 72000 if the statement can have other rows in a version of `latest` that took effect after `timestamp`.
+    /// If `*` only gives it further result columns, the subscription continues with the original ones.
+    pub fn validate_plan(&mut self, latest: &Catalog, timestamp: Timestamp) -> SqlResult<()> {
+        // A table keeps the times of its columns after the history has evicted them.
+        let column_times = self.list_column_timestamps(latest).into_iter().rev();
+        let evicted_times =
+            column_times.filter(|added_at| (timestamp + 1..latest.get_history_since()).contains(added_at));
+        let recorded = latest
+            .list_catalogs_after(timestamp)
+            .map(|catalog| (catalog.get_change_timestamp(), catalog.with_privileges_of(latest)));
+        let mut first_change: Option<(Timestamp, CatalogReadSet)> = None;
+        for (changed_at, catalog) in
+            recorded.chain(evicted_times.map(|added_at| (added_at, latest.rewind_to(added_at))))
         {
-            let compiled = self.compile_statement(&self.select_columns(catalog, self.column_timestamp))?;
-            if compiled.as_deref().map(get_relation).transpose()? != Some(get_relation(&self.compiled)?)
-                && self
-                    .plan_without_barriers(catalog)
-                    .is_none_or(|plan| Some(plan) != self.plan_without_barriers(checked_catalog))
-            {
-                let message = "a change of a schema, a relation or a grant changes the result of the subscription";
-                return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a snapshot."));
-            }
-        }
-        self.checked_name_timestamp = name_timestamp;
-        Ok(())
-    }
-
-    /// The part of [`Self::check_meaning`] that concerns added columns.
-    pub fn check_columns(&mut self, catalog: &Arc<Catalog>) -> SqlResult<()> {
-        let definitions = &self.compiled.get_row_source().definitions;
-        let last_added_at = catalog.get_last_column_timestamp(definitions, self.last_timestamp);
-        let mut added_at = last_added_at;
-        while added_at > self.checked_column_timestamp {
-            let later_catalog = self.select_columns(catalog, added_at);
-            let Some(later) = self.compile_statement(&later_catalog)? else {
-                // No resume starts where the statement is invalid, but one can start before that.
-                added_at = catalog.get_last_column_timestamp(definitions, added_at - 1);
+            if changed_at >= self.up_to || self.validated_read_set.is_unchanged(&catalog) {
                 continue;
-            };
-            if later.get_row_source().definitions.column_counts != definitions.column_counts {
-                // Unlike `compiled`, this plan has the indexes and the privileges of `later`.
-                let earlier_catalog = self.select_columns(catalog, self.column_timestamp);
-                let earlier = self.compile_statement(&earlier_catalog)?.unwrap_or_else(|| self.compiled.clone());
-                check_same_rows(later.get_row_source(), &later_catalog, earlier.get_row_source(), &earlier_catalog)?;
             }
-            break;
+            if let Some((first_timestamp, _)) =
+                first_change.as_mut().filter(|(_, read_set)| read_set.is_unchanged(&catalog))
+            {
+                *first_timestamp = changed_at;
+                continue;
+            }
+            let read_set = self.parsed.collect_read_set(&catalog, &self.context, &self.list_parameter_hints());
+            match self.has_same_rows(&Arc::new(catalog))? {
+                true => self.validated_read_set = Arc::new(read_set),
+                false => first_change = Some((changed_at, read_set)),
+            }
         }
-        self.checked_column_timestamp = last_added_at.max(self.checked_column_timestamp);
-        Ok(())
+        let Some((changed_at, _)) = first_change else { return Ok(()) };
+        let message = format!("DDL at timestamp {changed_at} changes the result of the subscription");
+        Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message)
+            .with_detail("A name or a constant of its query has another meaning, or an added column changes its rows.")
+            .with_hint(format!("Resume UP TO {changed_at}, and then subscribe with a snapshot AS OF {changed_at}.")))
     }
 
-    /// Returns `catalog` without the columns that the statement's tables have gained after `timestamp`.
-    fn select_columns(&self, catalog: &Arc<Catalog>, timestamp: Timestamp) -> Arc<Catalog> {
-        let definitions = &self.compiled.get_row_source().definitions;
-        match catalog.get_last_column_timestamp(definitions, Timestamp::MAX) > timestamp {
-            true => Arc::new(catalog.remove_later_columns(definitions, timestamp)),
-            false => catalog.clone(),
+    /// Returns whether the subscription may pass a time whose catalog is `later`.
+    pub fn has_same_rows(&self, later: &Arc<Catalog>) -> SqlResult<bool> {
+        // The names are compared first, in a catalog without the added columns.
+        let (read_set, mut narrowed) = (&self.compiled.read_set, Catalog::clone(later));
+        let mut ids = read_set.list_definitions().map(|(id, _)| id);
+        narrowed.remove_later_columns(ids.clone(), self.list_column_timestamps(&self.catalog).pop_last().unwrap_or(0));
+        let Some(plan) = self.plan_without_barriers(&narrowed)? else {
+            return Ok(read_set.find_replacing_item(later).is_none() && ids.all(|id| later.get_item(id).is_some()));
+        };
+        if Some(plan) != self.plan_without_barriers(&self.catalog)? {
+            return Ok(false);
         }
+        let narrowed = Arc::new(narrowed);
+        let Some((widened_plan, narrowed_plan)) =
+            self.compile_statement(later)?.zip(self.compile_statement(&narrowed)?)
+        else {
+            return Ok(true);
+        };
+        Ok(widened_plan.read_set.list_definitions().eq(narrowed_plan.read_set.list_definitions())
+            || only_adds_result_columns(
+                widened_plan.get_row_source(),
+                later,
+                narrowed_plan.get_row_source(),
+                &narrowed,
+            )?)
+    }
+
+    /// Returns the times at which the statement's tables have gained the columns that they have in `catalog`.
+    fn list_column_timestamps(&self, catalog: &Catalog) -> BTreeSet<Timestamp> {
+        let tables = self.compiled.read_set.list_definitions().filter_map(|(id, _)| catalog.get_item(id)?.as_table());
+        tables.flat_map(|table| &table.column_timestamps).copied().collect()
     }
 
     /// Returns `None` if the statement is invalid in `catalog`.
     fn compile_statement(&self, catalog: &Arc<Catalog>) -> SqlResult<Option<Arc<Compiled>>> {
-        match self.parsed.compile(catalog, &self.context, &self.list_parameter_hints()) {
-            Err(error) if is_transient_error(&error) => Err(error),
-            result => Ok(result.ok()),
-        }
+        ignore_statement_error(self.parsed.compile(catalog, &self.context, &self.list_parameter_hints()))
     }
 
-    /// Returns the plan for the original columns in `catalog` without its barriers, which depend on privileges and
-    /// change no row. The result serves only for comparisons.
-    fn plan_without_barriers(&self, catalog: &Arc<Catalog>) -> Option<RelationExpr> {
-        let catalog = self.select_columns(catalog, self.column_timestamp);
-        let plan = match self.parsed.bind_statement(&catalog, &self.context, &self.list_parameter_hints()).ok()?.plan {
-            Plan::CopyTo(copy) => copy.statement.plan.clone(),
-            Plan::Declare { statement, .. } => statement.plan.clone(),
-            plan => plan,
+    /// Returns the plan for `catalog` without its barriers and indexes, which change no row, or `None` if the statement is
+    /// invalid there. The result serves only for comparisons.
+    fn plan_without_barriers(&self, catalog: &Catalog) -> SqlResult<Option<(RelationExpr, Option<Vec<Column>>)>> {
+        let bound = self.parsed.bind_statement(catalog, &self.context, &self.list_parameter_hints());
+        let Some(bound) = ignore_statement_error(bound)? else { return Ok(None) };
+        let bound = match bound.plan {
+            Plan::CopyTo(copy) => Arc::unwrap_or_clone(copy.statement),
+            Plan::Declare { statement, .. } => Arc::unwrap_or_clone(statement),
+            _ => bound,
         };
-        let Plan::Subscribe(mut plan) = plan else { return None };
+        let Plan::Subscribe(mut plan) = bound.plan else { return Ok(None) };
         plan.relation.visit_mut(&mut |operator| {
             if let RelationExpr::Barrier { input, .. } = operator {
                 *operator = input.take();
             }
         });
-        Some(optimize(plan.relation, &catalog))
+        let inputs = catalog.extract_items(plan.relation.list_collections());
+        Ok(Some((optimize(plan.relation, &inputs), bound.columns)))
     }
 
     fn list_parameter_hints(&self) -> Vec<Option<ScalarType>> {
         self.compiled.parameter_types.iter().copied().map(Some).collect()
+    }
+}
+
+/// Returns `None` for an error of the statement itself.
+fn ignore_statement_error<T>(result: SqlResult<T>) -> SqlResult<Option<T>> {
+    match result {
+        Err(error) if is_transient_error(&error) => Err(error),
+        result => Ok(result.ok()),
     }
 }
 
@@ -164,29 +166,23 @@ fn get_relation(compiled: &Compiled) -> SqlResult<&RelationExpr> {
     }
 }
 
-/// Fails with 72000 unless the subscription `later` is `earlier` with at most further result columns. Both are plans of
+/// Returns whether the subscription `later` is `earlier` with at most further result columns. Both are plans of
 /// one statement, and their catalogs differ only in added columns.
-pub fn check_same_rows(
+fn only_adds_result_columns(
     later: &Compiled,
     later_catalog: &Catalog,
     earlier: &Compiled,
     earlier_catalog: &Catalog,
-) -> SqlResult<()> {
-    let tables = later.definitions.column_counts.keys().copied();
+) -> SqlResult<bool> {
+    let tables = later.read_set.list_definitions().map(|(id, _)| id);
     let counts = earlier_catalog.list_column_counts(tables.clone()).zip(later_catalog.list_column_counts(tables));
     let column_counts = counts.filter(|(old, new)| old != new).map(|(old, _)| old).collect();
     let added = AddedColumns { column_counts, catalog: earlier_catalog };
-    let Some(&(table, _)) = added.column_counts.first() else { return Ok(()) };
     let (mut relation, expected) = (get_relation(later)?.clone(), added.normalize_plan(get_relation(earlier)?.clone()));
     let has_changed_ties = ColumnAnalysis::analyze_plan(&mut relation, earlier_catalog).has_changed_ties;
     let [columns, earlier_columns] = [later, earlier].map(|plan| plan.columns.as_deref().unwrap_or_default());
     let indexes = added.find_earlier_columns(&relation, columns, earlier_columns);
-    if !has_changed_ties && indexes.is_some_and(|indexes| added.normalize_plan(relation.project(indexes)) == expected) {
-        return Ok(());
-    }
-    let table = &later_catalog.require_item(table)?.name;
-    let message = format!("a column that was added to {table} changes the result of the subscription");
-    Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a current snapshot."))
+    Ok(!has_changed_ties && indexes.is_some_and(|indexes| added.normalize_plan(relation.project(indexes)) == expected))
 }
 
 /// The difference between two catalogs.

@@ -32,7 +32,7 @@ use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{JoinedInputsHold, SnapshotHold, SubscriptionHold};
 
 pub use self::copy::{EncodingCache, SubscriptionEncoder};
-pub use self::definition::{SubscribedQuery, check_same_rows};
+pub use self::definition::SubscribedQuery;
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
 use self::input::InputStream;

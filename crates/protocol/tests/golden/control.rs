@@ -228,15 +228,13 @@ fn control_messages_keep_their_bytes() {
         is_draining: true,
     };
     let dependencies = CatalogDependencies {
-        relations: vec![COLLECTION],
         is_restore: true,
         plan_version: Some(7),
-        column_counts: vec![(COLLECTION, 8)],
-        name_conditions: vec![CatalogCondition::SearchableSchema {
-            user: "u".into(),
-            schema: "s".into(),
-            is_searchable: false,
-        }],
+        conditions: vec![
+            CatalogCondition::ItemExists(COLLECTION),
+            CatalogCondition::ColumnCount { table: COLLECTION, column_count: 8 },
+            CatalogCondition::SearchableSchema { user: "u".into(), schema: "s".into(), is_searchable: false },
+        ],
         operations: vec![CatalogOp::CreateRole { name: "r".into(), options: Default::default() }.with_reserved_id(9)],
     };
     let decision = CommitDecision {

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use tidemark_catalog::{Catalog, CatalogDependencies};
+use tidemark_catalog::{Catalog, CatalogCondition, CatalogDependencies};
 use tidemark_protocol::peek::Peek;
 use tidemark_protocol::write::{CommitRequest, PartitionReads, ReservationId};
 use tidemark_repr::{Datum, Row, RowBatch, RowRef, SqlError, SqlResult, SqlState, Timestamp, planted};
@@ -276,7 +276,11 @@ impl Transaction {
         let mut column_counts = Vec::from_iter(catalog.list_column_counts(read_set.list_tables()));
         column_counts.sort_unstable();
         column_counts.dedup();
-        let dependencies = CatalogDependencies { relations, column_counts, ..CatalogDependencies::default() };
+        let column_counts = column_counts
+            .into_iter()
+            .map(|(table, column_count)| CatalogCondition::ColumnCount { table, column_count });
+        let conditions = relations.into_iter().map(CatalogCondition::ItemExists).chain(column_counts).collect();
+        let dependencies = CatalogDependencies { conditions, ..CatalogDependencies::default() };
         let (read_timestamp, reads) = read_set.into_partition_reads(catalog);
         Some(CommitRequest {
             read_timestamp,

@@ -4,12 +4,12 @@
 use tidemark_expr::{CastContext, Function, ScalarExpr};
 use tidemark_repr::{Datum, ScalarType, SqlError, SqlResult, SqlState};
 
-use super::footprint::Relation;
+use super::catalog_reader::Relation;
 use super::scope::{Frame, Scope};
 use super::{Binder, Typed};
 use crate::ast::{FunctionCall, ObjectName, Query};
 use crate::parser::{parse_expression, parse_object_name, parse_query};
-use crate::system::{find_procedure_oid, find_schema_oid, get_item_oid};
+use crate::system::{find_procedure_oid, get_item_oid};
 
 use ScalarType::{Bool, Int4, Oid, RegClass, RegNamespace, Text};
 
@@ -255,7 +255,7 @@ impl Binder<'_> {
         self.stored.has_schema_oid |= target == RegNamespace;
         match target {
             RegClass => self.resolve_relation_oid(&name),
-            RegNamespace => find_schema_oid(self.catalog.read_all(), &name.name).ok_or_else(|| {
+            RegNamespace => self.catalog.find_schema_oid(&name.name).ok_or_else(|| {
                 SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
             }),
             _ => find_procedure_oid(&name.name).ok_or_else(|| {

@@ -74,7 +74,7 @@ pub(super) fn generate_name(stem: &str, suffix: &str, is_used: impl Fn(&str) -> 
 
 impl Binder<'_> {
     pub(super) fn bind_ddl(&mut self, ddl: &Ddl) -> SqlResult<DdlPlan> {
-        self.catalog.enable_conditions();
+        self.catalog.is_ddl = true;
         let Changes { operations, notices } = self.bind_changes(ddl)?;
         if self.has_parameters {
             return Err(SqlError::new(
@@ -83,7 +83,8 @@ impl Binder<'_> {
             ));
         }
         check_definition_size(&operations, self.statement_text)?;
-        Ok(DdlPlan { operations, conditions: self.catalog.take_conditions(), tag: get_tag(ddl), notices })
+        let conditions = self.catalog.get_read_set().list_conditions().cloned().collect();
+        Ok(DdlPlan { operations, conditions, tag: get_tag(ddl), notices })
     }
 
     fn bind_changes(&mut self, ddl: &Ddl) -> SqlResult<Changes> {
@@ -141,10 +142,7 @@ impl Binder<'_> {
 
     /// Returns the operation that creates an item with the dependencies that were bound so far.
     pub(super) fn build_create_item(&self, name: QualifiedName, kind: ItemKind, if_not_exists: bool) -> Changes {
-        if if_not_exists {
-            self.catalog.record_item_name(&name.schema, &name.item);
-        }
-        if if_not_exists && self.catalog.read_all().find_item(&name.schema, &name.item).is_some() {
+        if if_not_exists && self.catalog.find_item(&name.schema, &name.item).is_some() {
             return Changes::new_skipped(format_args!("relation \"{}\" already exists", name.item));
         }
         Changes::from(CatalogOp::CreateItem {
@@ -175,10 +173,7 @@ impl Binder<'_> {
         self.check_schema_privilege(&item.name.schema, Privilege::Create)?;
         self.dependencies.insert(item.id);
         let schema = item.name.schema.clone();
-        let is_used = |name: &str| {
-            self.catalog.record_item_name(&schema, name);
-            self.catalog.read_all().find_item(&schema, name).is_some()
-        };
+        let is_used = |name: &str| self.catalog.find_item(&schema, name).is_some();
         let name = name.map_or_else(
             || generate_name(&format!("{}_{}", item.name.item, columns.join("_")), "idx", is_used),
             str::to_owned,

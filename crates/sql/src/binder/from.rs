@@ -6,7 +6,7 @@ use tidemark_catalog::{Item, ItemKind, Privilege, RowOrder, View};
 use tidemark_expr::{JoinKind, RelationExpr, ScalarExpr, is_table_function};
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
-use super::footprint::Relation;
+use super::catalog_reader::Relation;
 use super::function::refuse_aggregate_clauses;
 use super::scope::{Clause, Frame, Scope, ScopeColumn, ScopeRelation, Step, attach_steps, find_column, list_ids};
 use super::{Binder, ColumnFacts, count_plan_nodes};
@@ -85,7 +85,7 @@ impl Binder<'_> {
             }
             Relation::System(relation) => {
                 let name = ObjectName { schema: Some(relation.schema.to_owned()), name: name.name.clone() };
-                self.stored.record_system_use(relation, name.clone());
+                self.record_system_use(relation, name.clone());
                 let (node, columns) = self.build_leaf(relation.build_plan(), &relation.columns, relation.get_key());
                 Ok((node, self.build_input_scope(ScopeRelation { name, columns, primary_key: None }, alias)?))
             }
@@ -220,7 +220,7 @@ impl Binder<'_> {
         }
         if let Some(alias) = &join.alias {
             // A column that is added to the left input shifts the aliases of the right one.
-            scope.columns.iter().take(alias.columns.len()).for_each(|column| self.stored.record_column_use(column.id));
+            scope.columns.iter().take(alias.columns.len()).for_each(|column| self.record_column_use(column.id));
             scope = Scope::new_derived(scope.columns, Some(alias))?;
         }
         Ok((build_join(join.operator, left, right, condition)?, scope))
@@ -276,10 +276,7 @@ impl Binder<'_> {
         for name in names {
             let sides =
                 vec![remove_using_column(&mut left, name, "left")?, remove_using_column(&mut right, name, "right")?];
-            sides
-                .iter()
-                .filter_map(|side| side.expression.as_column())
-                .for_each(|id| self.stored.record_column_use(id));
+            sides.iter().filter_map(|side| side.expression.as_column()).for_each(|id| self.record_column_use(id));
             condition.conjuncts.push(self.apply_operator("=", sides.clone())?.expression);
             let types = super::list_types(&sides);
             let (mut sides, scalar_type) = self.unify_types("JOIN/USING", sides)?;

@@ -7,7 +7,7 @@ use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Arena, ScalarType, TimeZone, parse_text, to_text};
 
 use super::Binder;
-use super::footprint::CatalogReader;
+use super::catalog_reader::CatalogReader;
 use super::stored::BindSyntax;
 use crate::BindContext;
 use crate::ast::ObjectName;

@@ -5,12 +5,12 @@
 
 mod aggregate;
 mod catalog_function;
+mod catalog_reader;
 mod collation;
 mod comparison;
 mod copy;
 mod ddl;
 mod expression;
-mod footprint;
 mod from;
 mod function;
 mod grouping;
@@ -40,15 +40,14 @@ mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use footprint::CatalogReader;
-pub use footprint::Footprint;
+use catalog_reader::CatalogReader;
 pub(crate) use literal_offsets::add_literal_offsets;
 use scope::{Frame, ScopeColumn};
 use size::check_expression_height;
 pub(crate) use size::{check_plan_size, count_nodes, count_plan_nodes};
 use stored::StoredState;
 pub(crate) use stored::bind_in_environment;
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, CatalogReadSet};
 use tidemark_expr::{CastContext, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult, SqlState};
 pub use upgrade::list_upgrade_operations;
@@ -67,9 +66,37 @@ pub fn bind(
     statement: &Statement,
     parameter_hints: &[Option<ScalarType>],
 ) -> SqlResult<BoundStatement> {
+    bind_with_reader(&CatalogReader::new(catalog, context), context, statement, parameter_hints)
+}
+
+/// Returns what [`bind`] reads from `catalog`, also if it fails.
+pub fn collect_read_set(
+    catalog: &Catalog,
+    context: &BindContext,
+    statement: &Statement,
+    parameter_hints: &[Option<ScalarType>],
+) -> CatalogReadSet {
+    let reader = CatalogReader::new(catalog, context);
+    bind_with_reader(&reader, context, statement, parameter_hints).ok();
+    std::mem::take(&mut reader.get_read_set())
+}
+
+/// Returns the `AS OF` time of `statement`, if it has one that needs no parameter and no catalog.
+pub fn bind_as_of(context: &BindContext, statement: &Statement) -> Option<ScalarExpr> {
+    let catalog = Catalog::default();
+    let mut binder = Binder::new(CatalogReader::new(&catalog, context), context, &statement.text);
+    binder.bind_as_of(&statement.kind).filter(|_| !binder.has_parameters && binder.catalog.get_read_set().is_empty())
+}
+
+fn bind_with_reader<'a>(
+    reader: &CatalogReader<'a>,
+    context: &'a BindContext,
+    statement: &'a Statement,
+    parameter_hints: &[Option<ScalarType>],
+) -> SqlResult<BoundStatement> {
     let create_binder = |parameter_types| Binder {
         parameter_types,
-        ..Binder::new(CatalogReader::new(catalog, context), context, &statement.text)
+        ..Binder::new(reader.create_nested(context, &[]), context, &statement.text)
     };
     let mut binder = create_binder(parameter_hints.iter().map(|hint| hint.unwrap_or(ScalarType::Unknown)).collect());
     let is_untyped = |index: &usize| binder.parameter_types.get(*index).is_none_or(|hint| *hint == ScalarType::Unknown);

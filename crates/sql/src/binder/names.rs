@@ -6,7 +6,7 @@ use tidemark_catalog::{CatalogCondition, Cluster, Item, ItemKind, ItemType, Priv
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
-use super::footprint::Relation;
+use super::catalog_reader::Relation;
 use crate::ast::ObjectName;
 
 pub(super) fn build_permission_error(message: String) -> SqlError {
@@ -20,9 +20,9 @@ pub(super) fn build_undefined_relation_error(name: &ObjectName) -> SqlError {
 impl<'a> Binder<'a> {
     /// Returns the distinct schemas of the search path that exist and that the user may use.
     pub(super) fn list_search_path(&self) -> impl Iterator<Item = &'a str> + use<'a> {
-        let (catalog, mut schemas) = (self.catalog.read_all(), Vec::new());
+        let mut schemas = Vec::new();
         for name in self.context.list_schema_names() {
-            if catalog.may_search_schema(&self.context.user.name, name) && !schemas.contains(&name) {
+            if self.catalog.may_search_schema(name) && !schemas.contains(&name) {
                 schemas.push(name);
             }
         }
@@ -67,14 +67,14 @@ impl<'a> Binder<'a> {
     pub(super) fn find_cluster(&self, name: &str) -> Option<&'a Cluster> {
         let cluster = self.catalog.read_all().find_cluster(name);
         let exists = cluster.is_some();
-        self.catalog.record_condition(|| CatalogCondition::ClusterName { name: name.to_owned(), exists });
+        self.catalog.record_condition(CatalogCondition::ClusterName { name: name.to_owned(), exists });
         cluster
     }
 
     /// Makes the statement depend on whether the schema `name` exists.
     pub(super) fn record_schema_name(&self, name: &str) {
         let exists = self.catalog.read_all().get_schema(name).is_some();
-        self.catalog.record_condition(|| CatalogCondition::SchemaName { name: name.to_owned(), exists });
+        self.catalog.record_condition(CatalogCondition::SchemaName { name: name.to_owned(), exists });
     }
 
     pub(super) fn resolve_cluster(&self, name: &str) -> SqlResult<&'a Cluster> {
@@ -94,8 +94,7 @@ impl<'a> Binder<'a> {
 
     pub(super) fn check_schema_privilege(&self, name: &str, privilege: Privilege) -> SqlResult<()> {
         let (user, schema) = (self.context.user.name.clone(), name.to_owned());
-        self.catalog.record_condition(|| CatalogCondition::SchemaPrivilege { user, schema, privilege });
-        self.catalog.read_all().check_schema_privilege(&self.context.user.name, name, privilege)
+        self.catalog.check_condition(CatalogCondition::SchemaPrivilege { user, schema, privilege })
     }
 
     /// Fails unless the user owns `item` and may use its schema.
@@ -108,15 +107,14 @@ impl<'a> Binder<'a> {
     pub(super) fn check_item_owner(&self, item: &Item) -> SqlResult<()> {
         // Earlier releases stored the creator of an index as its owner.
         let owner = self.find_index_owner(&item.kind).unwrap_or(&item.owner);
-        if !self.catalog.read_all().has_ownership(&self.context.user.name, owner) {
+        let (user, owner) = (self.context.user.name.clone(), owner.to_owned());
+        if self.catalog.check_condition(CatalogCondition::Ownership { user, owner }).is_err() {
             return Err(build_permission_error(format!(
                 "must be owner of {} {}",
                 item.kind.get_type(),
                 item.name.item
             )));
         }
-        let (user, owner) = (self.context.user.name.clone(), owner.to_owned());
-        self.catalog.record_condition(|| CatalogCondition::Ownership { user, owner });
         Ok(())
     }
 
@@ -135,15 +133,14 @@ impl<'a> Binder<'a> {
             return Err(build_permission_error(format!("must be owner of schema {name}")));
         }
         let (user, schema) = (self.context.user.name.clone(), name.to_owned());
-        self.catalog.record_condition(|| CatalogCondition::SchemaOwnership { user, schema });
+        self.catalog.record_condition(CatalogCondition::SchemaOwnership { user, schema });
         Ok(())
     }
 
     pub(super) fn check_superuser(&self, action: &str) -> SqlResult<()> {
-        if !self.catalog.read_all().is_superuser(&self.context.user.name) {
+        if self.catalog.check_condition(CatalogCondition::Superuser { user: self.context.user.name.clone() }).is_err() {
             return Err(build_permission_error(format!("must be superuser to {action}")));
         }
-        self.catalog.record_condition(|| CatalogCondition::Superuser { user: self.context.user.name.clone() });
         Ok(())
     }
 }

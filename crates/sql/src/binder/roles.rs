@@ -40,7 +40,7 @@ impl Binder<'_> {
     pub(super) fn bind_drop_role(&self, name: &str) -> SqlResult<CatalogOp> {
         self.check_superuser("drop a role")?;
         let exists = self.catalog.read_all().get_role(name).is_some();
-        self.catalog.record_condition(|| CatalogCondition::RoleName { name: name.to_owned(), exists });
+        self.catalog.record_condition(CatalogCondition::RoleName { name: name.to_owned(), exists });
         self.catalog.read_all().require_role(name)?;
         if name == self.context.user.name {
             return Err(SqlError::new(SqlState(*b"55006"), "current user cannot be dropped"));
@@ -120,8 +120,7 @@ impl Binder<'_> {
                 for name in names {
                     let catalog = self.catalog.read_all();
                     catalog.require_schema(name)?;
-                    self.catalog
-                        .record_condition(|| catalog.build_scope_condition(RelationScope::Schema(name.clone())));
+                    self.catalog.record_condition(catalog.build_scope_condition(RelationScope::Schema(name.clone())));
                 }
                 let items = self
                     .catalog

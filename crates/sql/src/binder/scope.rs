@@ -313,7 +313,7 @@ impl Binder<'_> {
     /// Records a use of the column `id` by its name.
     pub(super) fn record_reference(&mut self, id: ColumnId, scalar_type: ScalarType) -> SqlResult<()> {
         self.references.push(id);
-        self.stored.record_column_use(id);
+        self.record_column_use(id);
         self.read_column(id, scalar_type).map(drop)
     }
 

@@ -10,11 +10,11 @@ use tidemark_expr::{Function, RelationExpr, ScalarExpr};
 use tidemark_repr::Datum;
 
 use crate::definition::PlanFeatures;
-use crate::parser::Mentions;
+use crate::parser::ReferencedNames;
 
 /// Lists the candidates for the path of `item`, whose definition is `view`. The first is its own schema.
 pub(super) fn list_candidate_paths(catalog: &Catalog, item: &Item, view: &MaterializedView) -> Vec<Vec<String>> {
-    let (mut paths, strings) = (BTreeSet::new(), Mentions::scan(&view.query_sql).strings);
+    let (mut paths, strings) = (BTreeSet::new(), ReferencedNames::scan(&view.query_sql).strings);
     // A constant that the text lacks can name a schema that has been dropped since.
     for literal in PlanFeatures::new(&view.plan).list_literals() {
         match literal.get_datum(0) {

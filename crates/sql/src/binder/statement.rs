@@ -109,11 +109,22 @@ impl Binder<'_> {
         let (plan, columns) = self.bind_plan(statement)?;
         let parameter_types = self.parameter_types.iter().copied().map(to_stored_type).collect();
         // Planning these reads items that the statement does not name.
-        let footprint =
-            if matches!(plan, Plan::Ddl(_) | Plan::Explain(_)) { None } else { self.catalog.build_footprint() };
-        let (dependencies, privileges) = (self.dependencies.clone(), self.catalog.list_privileges());
-        let definitions = self.list_used_definitions();
-        Ok(BoundStatement { plan, parameter_types, columns, dependencies, privileges, definitions, footprint })
+        if matches!(plan, Plan::Ddl(_) | Plan::Explain(_)) {
+            self.catalog.read_all();
+        }
+        let (dependencies, read_set) = (self.dependencies.clone(), Arc::new(self.build_read_set()));
+        Ok(BoundStatement { plan, parameter_types, columns, dependencies, read_set })
+    }
+
+    /// Binds only the `AS OF` clause of `statement`, if it has a valid one.
+    pub(super) fn bind_as_of(&mut self, statement: &StatementKind) -> Option<ScalarExpr> {
+        match statement {
+            StatementKind::Query { as_of, .. } => self.bind_timestamp(as_of.as_ref(), "AS OF").ok()?,
+            StatementKind::Subscribe(subscribe) => self.bind_timestamp(subscribe.as_of.as_ref(), "AS OF").ok()?,
+            StatementKind::Copy(copy) if let CopyDirection::To(source) = &copy.direction => self.bind_as_of(source),
+            StatementKind::Declare { statement, .. } => self.bind_as_of(statement),
+            _ => None,
+        }
     }
 
     fn bind_plan(&mut self, statement: &StatementKind) -> SqlResult<Described> {

@@ -6,20 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_catalog::{
-    Catalog, Item, ItemKind, Privilege, QualifiedName, StoredExpr, Table, UsedDefinitions, View, ViewEnvironment,
+    Catalog, CatalogReadSet, Item, ItemKind, QualifiedName, StoredExpr, SystemReads, Table, View, ViewEnvironment,
     ViewInput,
 };
 use tidemark_expr::{RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, ScalarType, SqlError, SqlResult, SqlState, TimeZone};
 
 use super::Binder;
-use super::footprint::{CatalogReader, Relation};
+use super::catalog_reader::{CatalogReader, Relation};
 use super::scope::{Scope, ScopeColumn, ScopeRelation, build_undefined_column_error};
 use crate::BindContext;
 use crate::ast::{Alias, Expr, ObjectName, Query};
 use crate::definition::{find_literal_time_zone, has_local_time, list_distant_zones, select_nearest_zone};
 use crate::logical::ColumnId;
-use crate::parser::{Mentions, parse_expression, parse_query, parse_query_with_legacy_keys};
+use crate::parser::{ReferencedNames, parse_expression, parse_query, parse_query_with_legacy_keys};
 use crate::system::SystemRelation;
 
 /// The part of a binder's state that concerns stored definitions.
@@ -42,8 +42,9 @@ pub(super) struct StoredState {
     /// The inputs whose added columns a whole-row reference has read.
     pub widened_inputs: BTreeSet<QualifiedName>,
     /// The columns that are newer than their table, each with that table and its index there.
-    dated_columns: BTreeMap<ColumnId, (CollectionId, usize)>,
-    used_definitions: UsedDefinitions,
+    later_columns: BTreeMap<ColumnId, (CollectionId, usize)>,
+    /// The items whose rows the text reads.
+    read_items: BTreeSet<CollectionId>,
     /// Whether the plan has the object identifier of a schema as a constant. No dependency records that schema.
     pub has_schema_oid: bool,
     /// Whether a record can have a field of type `timestamptz`, or of its array.
@@ -56,55 +57,59 @@ impl StoredState {
         self.added_columns.contains_key(&id)
     }
 
-    /// Records that an expression reads the column `id`.
-    pub fn record_column_use(&mut self, id: ColumnId) {
-        self.widened_inputs.extend(self.added_columns.get(&id).cloned());
-        if let Some(&(table, index)) = self.dated_columns.get(&id) {
-            self.record_definition(table, index + 1);
-        }
-    }
-
     /// Records that the statement reads `item`, whose stored columns are `columns`.
     pub fn record_item_use(&mut self, item: &Item, columns: &[ScopeColumn]) {
-        self.record_definition(item.id, 0);
+        self.read_items.insert(item.id);
         // The fields of stored records are unknown.
         self.has_instant_field |= item.is_collection()
             && columns.iter().any(|column| column.scalar_type.get_element_type() == Some(ScalarType::Record));
-        let is_dated =
-            |index: &usize| item.as_table().is_some_and(|table| table.find_column_timestamp(*index).is_some());
-        let dated_indexes = (0..columns.len()).rev().take_while(is_dated);
-        self.dated_columns.extend(dated_indexes.map(|index| (columns[index].id, (item.id, index))));
+        let later_indexes = item.as_table().map_or(0..0, |table| table.count_original_columns()..columns.len());
+        self.later_columns.extend(later_indexes.map(|index| (columns[index].id, (item.id, index))));
     }
 
-    /// Records that the statement reads the system `relation`, whose qualified name is `name`.
-    pub fn record_system_use(&mut self, relation: &SystemRelation, name: ObjectName) {
-        self.system_relations.insert(name);
-        match relation.name {
-            "pg_namespace" => self.used_definitions.reads_schemas = true,
-            _ => self.used_definitions.reads_all_objects |= relation.is_derived_from_catalog(),
-        }
-    }
-
-    /// Returns whether the statement has the relations of a driver's lookup of types, which no DDL changes. One that
+    /// Returns whether the statement has the system relations of a driver's lookup of types, which no DDL changes. One that
     /// covers range types also reads the fields of composite types, of which there are none.
     fn is_type_lookup(&self) -> bool {
         let is_read = |name: &str| self.system_relations.iter().any(|relation| relation.name == name);
         is_read("pg_type")
-            && self.used_definitions.column_counts.is_empty()
             && self.system_relations.iter().all(|relation| match relation.name.as_str() {
                 "pg_type" | "pg_range" | "pg_enum" | "pg_proc" | "pg_namespace" => true,
                 "pg_class" | "pg_attribute" => is_read("pg_range"),
                 _ => false,
             })
     }
-
-    fn record_definition(&mut self, id: CollectionId, column_count: usize) {
-        let recorded_count = self.used_definitions.column_counts.entry(id).or_default();
-        *recorded_count = column_count.max(*recorded_count);
-    }
 }
 
 impl Binder<'_> {
+    /// Records that an expression reads the column `id`.
+    pub(super) fn record_column_use(&mut self, id: ColumnId) {
+        self.stored.widened_inputs.extend(self.stored.added_columns.get(&id).cloned());
+        if let Some(&(table, index)) = self.stored.later_columns.get(&id) {
+            self.catalog.get_read_set().record_column(table, index);
+        }
+    }
+
+    /// Records that the statement reads the system `relation`, whose qualified name is `name`.
+    pub(super) fn record_system_use(&mut self, relation: &SystemRelation, name: ObjectName) {
+        self.stored.system_relations.insert(name);
+        let system_reads = match relation.name {
+            "pg_namespace" => SystemReads::Schemas,
+            _ if relation.is_derived_from_catalog() => SystemReads::Objects,
+            _ => SystemReads::Constant,
+        };
+        let mut read_set = self.catalog.get_read_set();
+        read_set.system_reads = read_set.system_reads.max(system_reads);
+    }
+
+    /// Returns what the statement has read from the catalog so far.
+    pub(super) fn build_read_set(&self) -> CatalogReadSet {
+        let mut read_set = self.catalog.get_read_set().clone();
+        if self.stored.is_type_lookup() && self.stored.read_items.is_empty() {
+            read_set.system_reads = SystemReads::Types;
+        }
+        read_set
+    }
+
     /// Runs `action` in a binder of its own, which sees none of the statement's scopes.
     pub(super) fn bind_nested<T>(
         &mut self,
@@ -119,38 +124,13 @@ impl Binder<'_> {
         nested.stored.derived_name_columns = std::mem::take(&mut self.stored.derived_name_columns);
         let result = action(&mut nested);
         self.stored.derived_name_columns = nested.stored.derived_name_columns;
-        self.catalog.merge_nested(&nested.catalog);
         self.has_parameters |= nested.has_parameters;
         self.reads_search_path |= nested.reads_search_path;
         self.stored.has_schema_oid |= nested.stored.has_schema_oid;
         self.stored.has_instant_field |= nested.stored.has_instant_field;
         self.stored.views = nested.stored.views;
         self.stored.widened_inputs.extend(nested.stored.widened_inputs);
-        self.stored.used_definitions.reads_schemas |= nested.stored.used_definitions.reads_schemas;
-        self.stored.used_definitions.reads_all_objects |= nested.stored.used_definitions.reads_all_objects;
-        for (id, column_count) in nested.stored.used_definitions.column_counts {
-            self.stored.record_definition(id, column_count);
-        }
         result
-    }
-
-    /// Returns the parts of the catalog that the statement has used so far.
-    pub(super) fn list_used_definitions(&self) -> UsedDefinitions {
-        if self.stored.is_type_lookup() {
-            return UsedDefinitions::default();
-        }
-        let used = self.stored.used_definitions.clone();
-        let reads_schemas = used.reads_schemas || self.stored.has_schema_oid;
-        let searched_schemas =
-            self.context.list_schema_names().filter(|_| self.reads_search_path).map(str::to_owned).collect();
-        UsedDefinitions {
-            skipped_names: self.catalog.list_skipped_names(),
-            hidden_names: self.catalog.list_hidden_names(),
-            user: self.context.user.name.clone(),
-            searched_schemas,
-            reads_schemas,
-            ..used
-        }
     }
 
     /// Returns the scope of an item or a system `relation`. Unqualified names cannot refer to its added columns.
@@ -181,7 +161,7 @@ impl Binder<'_> {
         let catalog = self.catalog.read_all();
         let items = self.dependencies.iter().filter_map(|id| catalog.get_item(*id));
         let names = self.stored.system_relations.iter().cloned().chain(items.map(|item| ObjectName::from(&item.name)));
-        let (mut inputs, privileges) = (Vec::new(), self.catalog.list_privileges());
+        let mut inputs = Vec::new();
         for name in names {
             let relation = self.resolve_relation_name(&name)?;
             let current_columns = list_column_names(relation);
@@ -190,7 +170,7 @@ impl Binder<'_> {
                 return Err(build_undefined_column_error(missing));
             }
             let is_read = match relation {
-                Relation::Item(item) => privileges.contains(&(item.id, Privilege::Select)),
+                Relation::Item(item) => self.stored.read_items.contains(&item.id),
                 Relation::System(_) => true,
             };
             inputs.push(ViewInput { name: build_qualified_name(relation), columns, is_read });
@@ -382,7 +362,7 @@ impl Binder<'_> {
         stored: &RelationExpr,
         bind_plan: impl Fn(&mut Binder<'_>, &BindContext) -> SqlResult<RelationExpr>,
     ) -> TimeZone {
-        if !has_local_time(&Mentions::scan(text).strings) {
+        if !has_local_time(&ReferencedNames::scan(text).strings) {
             return likely_zone;
         }
         let bind_in_zone = |time_zone| {

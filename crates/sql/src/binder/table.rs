@@ -7,8 +7,8 @@ use tidemark_expr::ScalarExpr;
 use tidemark_repr::{Column, Row, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::Binder;
+use super::catalog_reader::CatalogReader;
 use super::ddl::{Changes, generate_name};
-use super::footprint::CatalogReader;
 use super::scope::{Clause, Frame, Scope, ScopeRelation};
 use super::write::to_positional;
 use crate::ast::{ColumnDefinition, Constraint, CreateTable, Expr, ObjectName, SourceExpr};

@@ -11,7 +11,7 @@ use tidemark_expr::RelationExpr;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
-use super::footprint::CatalogReader;
+use super::catalog_reader::CatalogReader;
 use super::search_path::{enable_path, list_array_paths, list_candidate_paths};
 use super::view::check_maintainable;
 use crate::BindContext;

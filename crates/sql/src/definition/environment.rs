@@ -10,7 +10,7 @@ use tidemark_repr::{Arena, Datum, ScalarType, SqlResult, TimeZone, parse_text};
 use super::PlanFeatures;
 use crate::ast::ObjectName;
 use crate::binder::bind_in_environment;
-use crate::parser::Mentions;
+use crate::parser::ReferencedNames;
 
 /// Each line has a system relation and its columns in the last build that stored views without an environment.
 const FORMAT_1_SYSTEM_COLUMNS: &str = include_str!("format_1_system_columns.txt");
@@ -55,12 +55,12 @@ fn recover_environment(catalog: &Catalog, view: &Item, text: &str, plan: &Relati
             is_read: true,
         })
     });
-    let mentions = Mentions::scan(text);
+    let referenced = ReferencedNames::scan(text);
     let mut inputs: Vec<_> = system_relations.chain(items).collect();
     // Of several relations with one name, all but one must appear with their schema.
-    inputs.sort_by_key(|input| (mentions.names.contains(&ObjectName::from(&input.name)), !input.is_read));
-    let time_zone = plan.find_time_zone().unwrap_or_else(|| search_time_zone(&mentions.strings, &scalars));
-    resolve_ambiguous_names(catalog, view, plan, &mentions, ViewEnvironment { time_zone, inputs })
+    inputs.sort_by_key(|input| (referenced.names.contains(&ObjectName::from(&input.name)), !input.is_read));
+    let time_zone = plan.find_time_zone().unwrap_or_else(|| search_time_zone(&referenced.strings, &scalars));
+    resolve_ambiguous_names(catalog, view, plan, &referenced, ViewEnvironment { time_zone, inputs })
 }
 
 /// If all inputs of one name appear with their schema, the text does not say which of them the unqualified name is.
@@ -69,17 +69,17 @@ fn resolve_ambiguous_names(
     catalog: &Catalog,
     view: &Item,
     stored: &RelationExpr,
-    mentions: &Mentions,
+    referenced: &ReferencedNames,
     mut environment: ViewEnvironment,
 ) -> ViewEnvironment {
     let names = BTreeSet::from_iter(environment.inputs.iter().map(|input| input.name.item.clone()));
     for name in names {
         let inputs = &environment.inputs;
         let indexes = Vec::from_iter((0..inputs.len()).filter(|index| inputs[*index].name.item == name));
-        let is_qualified = |index: &usize| mentions.names.contains(&ObjectName::from(&inputs[*index].name));
+        let is_qualified = |index: &usize| referenced.names.contains(&ObjectName::from(&inputs[*index].name));
         if indexes.len() < 2
             || !indexes.iter().all(is_qualified)
-            || !mentions.names.contains(&ObjectName { schema: None, name })
+            || !referenced.names.contains(&ObjectName { schema: None, name })
         {
             continue;
         }
@@ -99,7 +99,7 @@ fn resolve_ambiguous_names(
 /// Returns the zone of the literals in the text of `stored`.
 pub(crate) fn find_literal_time_zone(stored: &StoredExpr) -> TimeZone {
     let known = stored.time_zone.or_else(|| stored.expression.find_time_zone());
-    known.unwrap_or_else(|| search_time_zone(&Mentions::scan(&stored.sql).strings, &[&stored.expression]))
+    known.unwrap_or_else(|| search_time_zone(&ReferencedNames::scan(&stored.sql).strings, &[&stored.expression]))
 }
 
 /// Returns whether one of `strings` is a `timestamptz` literal without an offset.

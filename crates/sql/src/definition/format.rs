@@ -9,7 +9,7 @@ use tidemark_expr::quote_identifier;
 use super::environment::{find_view_source, has_local_time};
 use crate::ast::ObjectName;
 use crate::binder::add_literal_offsets;
-use crate::parser::Mentions;
+use crate::parser::ReferencedNames;
 
 /// Returns the text of `SHOW CREATE`. It has the same meaning in every `TimeZone`.
 pub(crate) fn format_definition(catalog: &Catalog, item: &Item) -> String {
@@ -32,18 +32,18 @@ pub(crate) fn format_definition(catalog: &Catalog, item: &Item) -> String {
 }
 
 fn list_view_options(catalog: &Catalog, item: &Item, query_sql: &str, environment: &ViewEnvironment) -> Vec<String> {
-    let (mut options, mentions) = (Vec::from_iter(format_retention(item)), Mentions::scan(query_sql));
+    let (mut options, referenced) = (Vec::from_iter(format_retention(item)), ReferencedNames::scan(query_sql));
     options
         .extend(item.as_materialized_view().and_then(|view| Some(format!("PARTITIONS = {}", view.partition_count?))));
     if matches!(&item.kind, ItemKind::View(view) if view.is_security_barrier) {
         options.push("security_barrier".to_owned());
     }
-    if item.is_collection() || has_local_time(&mentions.strings) {
+    if item.is_collection() || has_local_time(&referenced.strings) {
         options.push(format!("TIME ZONE '{}'", environment.time_zone));
     }
     let needs_option = |ViewInput { name, columns, .. }: &ViewInput| {
         let is_in_default_path = [DEFAULT_SCHEMA, "pg_catalog"].contains(&name.schema.as_str());
-        let is_unqualified = mentions.names.contains(&ObjectName { schema: None, name: name.item.clone() });
+        let is_unqualified = referenced.names.contains(&ObjectName { schema: None, name: name.item.clone() });
         let input = catalog.find_item(&name.schema, &name.item);
         let has_added_columns = input.is_some_and(|input| input.list_visible_columns().count() > columns.len());
         (is_unqualified && !is_in_default_path) || has_added_columns

@@ -9,9 +9,9 @@ mod expression;
 mod grouping;
 pub(crate) mod keywords;
 mod lexer;
-mod mentions;
 mod primary;
 mod query;
+mod referenced_names;
 mod session;
 mod statement;
 mod types;
@@ -19,7 +19,7 @@ mod view;
 mod write;
 
 use lexer::{Token, TokenKind, Tokens};
-pub(crate) use mentions::{Mentions, list_string_literals};
+pub(crate) use referenced_names::{ReferencedNames, list_string_literals};
 use tidemark_catalog::DATABASE_NAME;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 

@@ -263,8 +263,7 @@ fn describe_item<'a>(catalog: &Catalog, item: &'a Item) -> Option<Class<'a>> {
             ItemKind::Index(_) => return None,
         },
         attributes: item.list_visible_columns().map(describe_column).collect(),
-        has_index: table.is_some_and(|table| table.hidden_key.is_none())
-            || catalog.list_indexes(item.id).next().is_some(),
+        has_index: table.is_some_and(|table| table.hidden_key.is_none()) || catalog.has_index(item.id),
         check_count: table.map_or(0, |table| table.checks.len()),
     })
 }

@@ -4,13 +4,14 @@
 mod catalog;
 mod environments;
 mod extensions;
-mod footprints;
+mod histories;
 mod limits;
 mod load_errors;
 mod optimizer_growth;
 mod plans;
 mod postponed_subqueries;
 mod privileges;
+mod read_sets;
 mod search_paths;
 mod stored_guards;
 mod stored_views;

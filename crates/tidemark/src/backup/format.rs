@@ -65,7 +65,8 @@ impl FileSummary {
 /// The description of a backup.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
-    format_version: u64,
+    /// The [`FORMAT_VERSION`] of the writer.
+    pub format_version: u64,
     /// The timestamp of the catalog and of all rows.
     pub timestamp: Timestamp,
     /// The number of rows of all tables.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_catalog::metadata::Role;
-use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp, Item, ItemKind, RestoreStep};
+use tidemark_catalog::{Catalog, CatalogCondition, CatalogDependencies, CatalogOp, Item, ItemKind, RestoreStep};
 use tidemark_client::{ClusterView, ControlClient, HistoryClient, WriteClient};
 use tidemark_protocol::write::{CommitError, CommitRequest, PartitionWrites};
 use tidemark_repr::{PartitionId, RowBatch, SqlState, Timestamp};
@@ -61,6 +61,10 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
         return Ok(());
     }
     catalog.apply_all(&tidemark_sql::list_upgrade_operations(&catalog), timestamp)?;
+    // The first release that stored the times of DDL wrote version 3, and was also the first to record its upgrade.
+    let dated_from =
+        if manifest.format_version < 3 { timestamp } else { manifest.upgrades.first().copied().unwrap_or(0) };
+    catalog.apply_all(catalog.plan_history_upgrade(dated_from, timestamp).as_slice(), timestamp)?;
     catalog.record_restored_upgrades(manifest.upgrades.iter().copied());
     let (network, control) = &options.target.connect().await?;
     let start = CatalogOp::Restore { backup_timestamp: timestamp, step: catalog.build_restore_start() };
@@ -194,8 +198,11 @@ async fn load_partition(
             changes,
             kept_columns: Vec::new(),
         };
-        let dependencies =
-            CatalogDependencies { relations: vec![partition.collection], is_restore: true, ..Default::default() };
+        let dependencies = CatalogDependencies {
+            conditions: vec![CatalogCondition::ItemExists(partition.collection)],
+            is_restore: true,
+            ..Default::default()
+        };
         let request = CommitRequest { writes: vec![rows], dependencies, ..CommitRequest::default() };
         Ok(commit_with_retries(async || window.run_commit(writes.commit(request.clone())).await.map(drop)).await?)
     });

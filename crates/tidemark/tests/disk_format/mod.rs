@@ -10,6 +10,7 @@ mod permissions;
 mod recovery;
 mod restore;
 mod restored_upgrades;
+mod undated_changes;
 mod upgrade;
 mod view_inputs;
 

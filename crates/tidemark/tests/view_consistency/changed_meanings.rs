@@ -13,7 +13,7 @@ async fn query_unless_refused(client: &Client, sql: &str) -> Option<Vec<String>>
     result.inspect_err(|error| assert_eq!(error.code().unwrap().code(), "72000", "{sql}: {error:?}")).ok()
 }
 
-async fn connect_with_search_path(cluster: &TestCluster, user: &str, search_path: &str) -> Client {
+pub async fn connect_with_search_path(cluster: &TestCluster, user: &str, search_path: &str) -> Client {
     let url = cluster.get_url(0).replace("postgres@", &format!("{user}@"));
     let (client, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
     tokio::spawn(connection);
@@ -56,6 +56,7 @@ async fn added_columns_end_only_the_subscriptions_whose_rows_they_can_change() {
         "SELECT * FROM crates ORDER BY weight DESC LIMIT 3",
         "SELECT DISTINCT ON (bay) * FROM crates ORDER BY bay, weight",
         "SELECT *, rank() OVER (ORDER BY weight) FROM crates",
+        "SELECT * FROM crates, lanes ORDER BY weight LIMIT 1",
         "SELECT * FROM crates, generate_series(1, id)",
         "SELECT zone, sum(weight) FROM (SELECT * FROM crates) c JOIN bays USING (bay) GROUP BY zone",
     ];
@@ -68,7 +69,7 @@ async fn added_columns_end_only_the_subscriptions_whose_rows_they_can_change() {
         "SELECT e FROM (SELECT * FROM crates, lanes) joined (a, b, c, d, e)",
         "SELECT e FROM (crates CROSS JOIN lanes) joined (a, b, c, d, e)",
         "SELECT id FROM (SELECT * FROM crates, lanes ORDER BY 5 LIMIT 1) widest",
-        "SELECT * FROM crates, lanes ORDER BY weight LIMIT 1",
+        "SELECT * FROM bays, crates ORDER BY weight LIMIT 1",
     ];
     let before = commit_write(&migrator, "INSERT INTO bays VALUES (2, 3); INSERT INTO lanes VALUES (2, 4)").await;
     let mut subscribers = Vec::new();
@@ -187,6 +188,7 @@ async fn an_added_column_that_splits_no_group_and_breaks_no_tie_ends_no_subscrip
         "SELECT * FROM crates WHERE weight = (SELECT max(weight) FROM crates) ORDER BY bay LIMIT 2",
         "SELECT *, (SELECT zone FROM bays WHERE bay = c.bay) FROM crates c ORDER BY weight LIMIT 2",
         "SELECT *, (SELECT count(*) FROM lanes WHERE bay = c.bay) FROM crates c ORDER BY id LIMIT 2",
+        "SELECT * FROM bays JOIN crates USING (bay) ORDER BY weight LIMIT 3",
         "SELECT * FROM bays JOIN crates USING (bay) ORDER BY id DESC LIMIT 2",
         "SELECT * FROM crates LEFT JOIN bays USING (bay) ORDER BY weight LIMIT 2",
         "SELECT DISTINCT ON (bay) * FROM bays JOIN crates USING (bay) ORDER BY bay, weight",
@@ -233,7 +235,7 @@ async fn an_added_column_that_splits_no_group_and_breaks_no_tie_ends_no_subscrip
 }
 
 #[tokio::test]
-async fn grants_refuse_earlier_times_only_if_the_access_to_the_schema_can_have_changed() {
+async fn grants_refuse_a_resume_only_if_they_change_the_access_to_the_schema() {
     const GRANT: &str = "GRANT USAGE ON SCHEMA site# TO clerk#";
     const GRANT_ROLE: &str = "GRANT staff# TO clerk#";
     const SUPERUSER: &str = "ALTER ROLE clerk# SUPERUSER";
@@ -241,6 +243,7 @@ async fn grants_refuse_earlier_times_only_if_the_access_to_the_schema_can_have_c
     let (cluster, migrator) = start_with_statements(&[]).await;
     let cases = [
         ("", UNRELATED, false),
+        ("", "GRANT guest# TO clerk#", false),
         (GRANT, UNRELATED, false),
         (GRANT, GRANT, false),
         (GRANT_ROLE, GRANT_ROLE, false),
@@ -267,9 +270,10 @@ async fn grants_refuse_earlier_times_only_if_the_access_to_the_schema_can_have_c
         let before = commit_write(&migrator, &format_sql(&format!("{schema}; {setup}"))).await;
         let after = commit_write(&migrator, &format_sql(&format!("{ddl}; INSERT INTO crates# VALUES (1)"))).await;
         let client = connect_with_search_path(&cluster, &format_sql("clerk#"), &format_sql("site#, public")).await;
-        for sql in [format!("SELECT * FROM crates# AS OF {before}"), format_resume("TABLE crates#", before, after)] {
-            assert_eq!(query_unless_refused(&client, &format_sql(&sql)).await.is_none(), is_changed, "{setup}; {ddl}");
-        }
+        let resume = format_sql(&format_resume("TABLE crates#", before, after));
+        assert_eq!(query_unless_refused(&client, &resume).await.is_none(), is_changed, "{setup}; {ddl}");
+        let rows = query_unless_refused(&client, &format_sql(&format!("TABLE crates# AS OF {before}"))).await;
+        assert_eq!(rows.is_none(), is_changed && setup == SUPERUSER, "{setup}; {ddl}");
     }
 }
 

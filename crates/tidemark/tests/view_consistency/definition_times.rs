@@ -23,10 +23,12 @@ async fn a_stale_read_sees_no_ddl_without_the_rows_of_its_transaction() {
         ALTER TABLE parcels ADD unit text DEFAULT 'g'; UPDATE parcels SET unit = 'kg'";
     query_rows(&writer, migration).await;
 
-    for (reader, sql) in readers.iter().zip(["SELECT * FROM kilos, lagging", "SELECT unit FROM parcels, lagging"]) {
-        assert!(has_stale_rows(reader).await);
-        assert_eq!(query_error(reader, &format!("SET statement_timeout = '300ms'; {sql}")).await.0, "57014", "{sql}");
-    }
+    assert!(has_stale_rows(&readers[0]).await && has_stale_rows(&readers[1]).await);
+    assert_eq!(query_rows(&readers[0], "SELECT * FROM kilos, parcels, lagging").await, ["5|5000|0"]);
+    let dependent_write = "BEGIN; SELECT * FROM parcels, lagging; INSERT INTO ticks VALUES (0); COMMIT";
+    assert_eq!(query_error(&readers[0], dependent_write).await.0, "40001");
+    let later_column = "SET statement_timeout = '300ms'; SELECT unit FROM parcels, lagging";
+    assert_eq!(query_error(&readers[1], later_column).await.0, "57014");
     for (reader, (sql, expected_state)) in readers[3..].iter().zip([
         ("DELETE FROM parcels WHERE unit = 'kg'", "40001"),
         ("CREATE MATERIALIZED VIEW own AS TABLE kilos; TABLE own", "72000"),
@@ -37,8 +39,12 @@ async fn a_stale_read_sees_no_ddl_without_the_rows_of_its_transaction() {
     }
     query_rows(&readers[2], "BEGIN").await;
     assert!(has_stale_rows(&readers[2]).await);
-    assert_eq!(query_error(&readers[2], "TABLE kilos").await.0, "72000");
-    assert_eq!(query_rows(&readers[2], "ROLLBACK; TABLE kilos").await, ["5"]);
+    assert_eq!(
+        query_rows(&readers[2], "TABLE kilos; DECLARE rows CURSOR FOR TABLE parcels; FETCH rows").await,
+        ["5", "5000"]
+    );
+    assert_eq!(query_error(&readers[2], "SELECT unit FROM parcels").await.0, "72000");
+    assert_eq!(query_rows(&readers[2], "ROLLBACK; TABLE kilos; TABLE parcels").await, ["5", "5|kg"]);
 }
 
 #[tokio::test]
@@ -63,7 +69,7 @@ async fn as_of_refuses_only_the_queries_that_name_a_later_column() {
         assert_eq!(query_rows(&client, &format!("{sql} AS OF {after}")).await, [expected_after], "{sql}");
     }
     let snapshot = format!("SUBSCRIBE (SELECT * FROM documents) AS OF {before} UP TO {}", before + 1);
-    assert_eq!(query_error(&client, &snapshot).await.0, "72000");
+    assert_eq!(query_rows(&client, &snapshot).await, [format!(r#"{before}|1|{{"id":1}}"#)]);
     assert_eq!(
         query_rows(&client, &format!("SELECT parcels.id, plain.* FROM parcels, plain AS OF {before}")).await,
         ["1|1"]

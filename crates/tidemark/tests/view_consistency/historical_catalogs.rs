@@ -1,7 +1,7 @@
 //! No read mixes the rows of its timestamp with a later catalog.
 
 use crate::common::{query_error, query_rows, wait_until_rows};
-use crate::view_consistency::{commit_write, start_with_statements};
+use crate::view_consistency::{commit_write, evict_catalog_history, start_with_statements};
 
 #[tokio::test]
 async fn a_wildcard_has_the_columns_of_its_timestamp() {
@@ -36,7 +36,7 @@ async fn a_wildcard_has_the_columns_of_its_timestamp() {
 }
 
 #[tokio::test]
-async fn as_of_refuses_only_the_names_and_system_relations_that_have_changed() {
+async fn as_of_has_the_names_and_system_rows_of_its_timestamp() {
     let schema = "CREATE SCHEMA staging; SET search_path = staging, public;
         CREATE TABLE public.crates (id int) WITH (RETAIN HISTORY FOR '1h'); CREATE VIEW staging.crates AS SELECT 9 AS id;
         CREATE VIEW public.role_names AS SELECT rolname FROM pg_roles; CREATE VIEW public.listed AS TABLE public.crates";
@@ -44,29 +44,29 @@ async fn as_of_refuses_only_the_names_and_system_relations_that_have_changed() {
     let before = commit_write(&client, "INSERT INTO public.crates VALUES (4)").await;
     let changed = [
         "TABLE crates",
+        "TABLE staging.crates",
         "SELECT current_schema()",
         "SELECT count(*) FROM pg_namespace",
         "SELECT count(*) FROM information_schema.tables, public.crates",
         "SELECT count(*) FROM role_names",
     ];
+    let mut earlier_rows = Vec::new();
     for sql in changed {
-        assert_eq!(query_rows(&client, &format!("{sql} AS OF {before}")).await.len(), 1, "{sql}");
+        earlier_rows.push(query_rows(&client, sql).await);
     }
     let after = commit_write(&client, "DROP SCHEMA staging CASCADE; CREATE ROLE packer").await;
-    for sql in changed {
-        assert_eq!(query_error(&client, &format!("{sql} AS OF {before}")).await.0, "72000", "{sql}");
-        assert_eq!(query_rows(&client, &format!("{sql} AS OF {after}")).await, query_rows(&client, sql).await);
+    for (sql, expected) in changed.into_iter().zip(earlier_rows) {
+        assert_eq!(query_rows(&client, &format!("{sql} AS OF {before}")).await, expected, "{sql}");
+        if !sql.contains("staging") {
+            assert_eq!(query_rows(&client, &format!("{sql} AS OF {after}")).await, query_rows(&client, sql).await);
+            assert_ne!(query_rows(&client, sql).await, expected, "{sql}");
+        }
     }
     for sql in ["TABLE public.crates", "TABLE listed", "SELECT typlen FROM pg_type WHERE oid = 23"] {
         assert_eq!(query_rows(&client, &format!("{sql} AS OF {before}")).await, ["4"], "{sql}");
     }
 
-    // These drops evict the record of the first.
-    for index in 0..260 {
-        let sql = format!("CREATE SCHEMA s{index}; CREATE VIEW s{index}.crates AS SELECT 1 AS id");
-        query_rows(&client, &sql).await;
-    }
-    query_rows(&client, &String::from_iter((0..260).map(|index| format!("DROP SCHEMA s{index} CASCADE;")))).await;
+    evict_catalog_history(&client).await;
     assert_eq!(query_error(&client, &format!("TABLE crates AS OF {before}")).await.0, "72000");
     assert_eq!(
         query_rows(&client, &format!("SET search_path = public, staging; TABLE crates AS OF {before}")).await,
@@ -83,9 +83,7 @@ async fn a_stale_read_sees_no_later_drop_system_row_or_view() {
     let mut readers = Vec::new();
     for case in [
         ("SELECT * FROM crates, lagging", "57014"),
-        ("SELECT relname FROM pg_class, lagging", "57014"),
         ("BEGIN; SELECT relname FROM pg_class; TABLE lagging", "57014"),
-        ("BEGIN; TABLE lagging; SELECT relname FROM pg_class", "72000"),
         ("BEGIN; TABLE lagging; INSERT INTO public.crates VALUES (1); TABLE totals", "72000"),
     ] {
         let reader = cluster.connect(0).await;
@@ -100,6 +98,10 @@ async fn a_stale_read_sees_no_later_drop_system_row_or_view() {
     query_rows(&writer, migration).await;
     for (reader, (sql, expected_state)) in readers {
         assert_eq!(query_rows(&reader, "TABLE lagging").await, ["0"]);
+        let listing = "SELECT relname FROM pg_class, lagging WHERE relname IN ('crates', 'totals')";
+        assert_eq!(query_rows(&reader, listing).await, ["crates"; 2]);
+        let later_listing = "BEGIN; TABLE lagging; SELECT count(*) FROM pg_class WHERE relname = 'crates'; COMMIT";
+        assert_eq!(query_rows(&reader, later_listing).await, ["0", "2"]);
         if expected_state == "57014" {
             query_rows(&reader, "SET statement_timeout = '300ms'").await;
         }
@@ -151,8 +153,8 @@ async fn a_type_lookup_in_a_stale_transaction_observes_no_ddl() {
         assert_eq!(query_rows(&reader, lookup).await, ["4"]);
         assert_eq!(query_rows(&reader, "TABLE lagging").await, ["0"]);
     }
-    let list_columns = "BEGIN; TABLE lagging; SELECT attname FROM pg_attribute JOIN pg_type t ON atttypid = t.oid";
-    assert_eq!(query_error(&reader, list_columns).await.0, "72000");
+    let list_schemas = "BEGIN; TABLE lagging; SELECT count(*) FROM pg_namespace WHERE nspname = 'staging'";
+    assert_eq!(query_rows(&reader, list_schemas).await, ["0", "0"]);
 }
 
 #[tokio::test]
@@ -187,6 +189,8 @@ async fn only_the_schemas_of_its_search_path_end_a_resume_with_current_schema() 
     let query = "SELECT * FROM crates WHERE owner = current_schema()";
     let resume = format!("SUBSCRIBE ({query}) WITH (SNAPSHOT = false) AS OF {before} UP TO {}", after + 1);
     assert_eq!(query_rows(&client, &resume).await, [format!("{after}|1|public")]);
-    query_rows(&client, "CREATE SCHEMA staging").await;
+    let changed_at = commit_write(&client, "CREATE SCHEMA staging").await;
+    assert_eq!(query_rows(&client, &resume).await, [format!("{after}|1|public")]);
+    let resume = format!("SUBSCRIBE ({query}) WITH (SNAPSHOT = false) AS OF {before} UP TO {}", changed_at + 1);
     assert_eq!(query_error(&client, &resume).await.0, "72000");
 }

@@ -1,5 +1,6 @@
 //! Every way to read a materialized view gives the same rows or the same error.
 
+mod catalog_history;
 mod changed_meanings;
 mod changed_plans;
 mod definition_times;
@@ -41,4 +42,12 @@ async fn query_sorted_rows(client: &Client, sql: &str) -> Vec<String> {
 async fn commit_write(client: &Client, sql: &str) -> i64 {
     query_rows(client, sql).await;
     query_integer(client, "SHOW last_commit_timestamp").await
+}
+
+/// Drops more definitions than the history of the catalog keeps.
+async fn evict_catalog_history(client: &Client) {
+    for _ in 0..3 {
+        let definition = format!("CREATE VIEW filler AS SELECT '{}' AS text", "x".repeat(1_000_000));
+        run_statements(client, &[&definition, "DROP VIEW filler"]).await;
+    }
 }

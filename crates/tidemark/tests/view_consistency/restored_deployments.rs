@@ -55,7 +55,8 @@ async fn restored_history_is_readable_through_the_plain_views_of_its_time() {
         let subscribe = format!("SUBSCRIBE {view} AS OF {timestamp} UP TO {}", timestamp + 1);
         assert_eq!(query_rows(&client, &subscribe).await, [format!("{timestamp}|1|2")]);
     }
-    for view in ["later", "replaced", "unretained"] {
+    assert_eq!(query_rows(&client, &format!("TABLE replaced AS OF {timestamp}")).await, ["1"]);
+    for view in ["later", "unretained"] {
         assert_eq!(query_error(&client, &format!("SELECT * FROM {view} AS OF {timestamp}")).await.0, "72000", "{view}");
     }
 }

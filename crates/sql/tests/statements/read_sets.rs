@@ -16,10 +16,10 @@ fn is_plan_kept(query: &str, ddl: &str) -> bool {
     session.execute(SETUP).unwrap();
     session.context.search_path.insert(0, "$user".to_owned());
     let owner = std::mem::replace(&mut session.context.user, session.catalog.identify_role("analyst").unwrap());
-    let (footprint, context) = (session.bind_statement(query).footprint, session.context.clone());
+    let (read_set, context) = (session.bind_statement(query).read_set, session.context.clone());
     session.context.user = owner;
     session.execute(ddl).unwrap();
-    footprint.is_some_and(|footprint| footprint.is_unchanged(&session.catalog, &context))
+    session.catalog.contains_role(&context.user) && read_set.is_unchanged(&session.catalog)
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn ddl_that_can_change_a_plan_or_its_privileges_invalidates_it() {
         ("INSERT INTO notes VALUES (1, 'a')", "ALTER TABLE notes ADD COLUMN extra int DEFAULT 1"),
         ("INSERT INTO notes VALUES (1, 'a')", "REVOKE INSERT ON notes FROM analyst"),
         ("SELECT 'notes'::regclass", "DROP TABLE notes; CREATE TABLE notes (id int)"),
-        ("SELECT current_schema()", "CREATE SCHEMA analyst"),
+        ("SELECT current_schema()", "CREATE SCHEMA analyst; GRANT USAGE ON SCHEMA analyst TO readers"),
         ("EXPLAIN MATERIALIZED VIEW loads", "ALTER TABLE shipments ADD COLUMN extra int"),
     ] {
         assert!(!is_plan_kept(query, ddl), "{query} after {ddl}");

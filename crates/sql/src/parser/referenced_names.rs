@@ -9,13 +9,13 @@ use crate::ast::ObjectName;
 
 /// A superset of the relation names of a text, and its string literals.
 #[derive(Default)]
-pub(crate) struct Mentions {
+pub(crate) struct ReferencedNames {
     /// Each identifier with the one that qualifies it, and each string that a cast to `regclass` would accept.
     pub names: BTreeSet<ObjectName>,
     pub strings: BTreeSet<String>,
 }
 
-impl Mentions {
+impl ReferencedNames {
     /// Scans `text`, which the parser has accepted before.
     pub fn scan(text: &str) -> Self {
         let result = parse_completely(text, |parser| {

@@ -1,0 +1,252 @@
+//! What remains of evicted versions, and the check that a statement depends on none of them.
+//!
+//! A live item has its creation time, and a table the times of its added columns. So a qualified name of a live relation
+//! stays readable at any time, however much DDL has been evicted. What eviction loses is which other relations a search
+//! path could find, and a tombstone records the last time at which that changed. Merging tombstones only refuses more reads.
+
+use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
+
+use super::ObjectVersion;
+use crate::*;
+
+/// Above this number, the oldest tombstones are merged until half as many remain.
+const MAX_TOMBSTONE_COUNT: usize = 4096;
+
+/// A kind of change whose earlier version is unknown.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Tombstone {
+    /// An item had this name.
+    Name(QualifiedName),
+    /// An item had some name in this schema.
+    SchemaNames(String),
+    /// An item had some name.
+    AnyName,
+    /// This schema was created or dropped.
+    Schema(String),
+    /// The privileges on this schema of this grantee changed.
+    SchemaGrant(String, String),
+    /// The attributes or the memberships of this role changed.
+    Role(String),
+    /// One of the three above.
+    AnyAccess,
+    /// Some role can have lost a privilege.
+    Revocation,
+    /// A restore has changed the rows of the system relations.
+    SystemRelations,
+    /// A release that stored no times can have changed schemas, grants and roles.
+    UndatedAccess,
+    /// Such a release can have dropped items.
+    UndatedDrops,
+    /// Such a release has added columns.
+    UndatedColumns,
+}
+
+impl Tombstone {
+    /// Returns the more general tombstone into which this one merges.
+    fn get_parent(&self) -> Option<Self> {
+        match self {
+            Self::Name(name) => Some(Self::SchemaNames(name.schema.clone())),
+            Self::SchemaNames(_) => Some(Self::AnyName),
+            Self::Schema(_) | Self::SchemaGrant(..) | Self::Role(_) => Some(Self::AnyAccess),
+            _ => None,
+        }
+    }
+}
+
+/// Each tombstone with the time of its last change.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Tombstones(OrdMap<Tombstone, Timestamp>);
+
+impl Tombstones {
+    /// Records that `object`, which was in effect before `timestamp`, is evicted.
+    pub(super) fn record_eviction(&mut self, object: &ObjectVersion, timestamp: Timestamp) {
+        let (tombstone, may_be_revocation) = match object {
+            ObjectVersion::Item(_, item) => (item.as_ref().map(|item| Tombstone::Name(item.name.clone())), false),
+            ObjectVersion::Schema(name, _) => (Some(Tombstone::Schema(name.clone())), false),
+            ObjectVersion::Grant(GrantTarget::Schema(name), grantee, privileges) => {
+                (Some(Tombstone::SchemaGrant(name.clone(), grantee.clone())), !privileges.is_empty())
+            }
+            ObjectVersion::Grant(GrantTarget::Item(_), _, privileges) => (None, !privileges.is_empty()),
+            ObjectVersion::Role(name, role) => (Some(Tombstone::Role(name.clone())), role.is_some()),
+            ObjectVersion::Cluster(..) => (None, false),
+        };
+        for tombstone in tombstone.into_iter().chain(may_be_revocation.then_some(Tombstone::Revocation)) {
+            self.insert_tombstone(tombstone, timestamp);
+        }
+    }
+
+    pub(super) fn insert_tombstone(&mut self, tombstone: Tombstone, timestamp: Timestamp) {
+        self.raise_timestamp(tombstone, timestamp);
+        if self.0.len() <= MAX_TOMBSTONE_COUNT {
+            return;
+        }
+        // A name takes two passes to reach `AnyName`.
+        for _ in 0..2 {
+            let by_age = BTreeSet::from_iter(self.0.iter().map(|(tombstone, time)| (*time, tombstone.clone())));
+            for (timestamp, tombstone) in by_age {
+                if let Some(parent) = tombstone.get_parent().filter(|_| self.0.len() > MAX_TOMBSTONE_COUNT / 2) {
+                    self.0.remove(&tombstone);
+                    self.raise_timestamp(parent, timestamp);
+                }
+            }
+        }
+    }
+
+    fn raise_timestamp(&mut self, tombstone: Tombstone, timestamp: Timestamp) {
+        if self.0.get(&tombstone).copied().unwrap_or(0) < timestamp {
+            self.0.insert(tombstone, timestamp);
+        }
+    }
+
+    fn has_change_after(&self, tombstone: Tombstone, timestamp: Timestamp) -> bool {
+        std::iter::successors(Some(tombstone), Tombstone::get_parent).any(|key| self.0.get(&key) > Some(&timestamp))
+    }
+}
+
+/// What the tombstones of a rewound `catalog` leave unknown at `timestamp`.
+struct Uncertainty<'a> {
+    catalog: &'a Catalog,
+    timestamp: Timestamp,
+}
+
+impl Uncertainty<'_> {
+    fn has_tombstone(&self, tombstone: Tombstone) -> bool {
+        self.catalog.history.tombstones.has_change_after(tombstone, self.timestamp)
+    }
+
+    /// Every default search path has `$user`. For undated times, it counts only if that schema existed at the upgrade.
+    fn is_unused_user_schema(&self, user: &str, schema: &str) -> bool {
+        schema == user && self.catalog.get_schema(schema).is_none()
+    }
+
+    fn may_have_had_item(&self, user: &str, schema: &str, item: &str) -> bool {
+        let name = QualifiedName { schema: schema.to_owned(), item: item.to_owned() };
+        self.has_tombstone(Tombstone::Name(name))
+            || (self.has_tombstone(Tombstone::UndatedDrops) && !self.is_unused_user_schema(user, schema))
+    }
+
+    fn is_schema_unknown(&self, user: &str, name: &str) -> bool {
+        let is_initial = self.catalog.get_schema(name).is_some_and(|schema| schema.oid < FIRST_USER_OID);
+        let is_undated = self.has_tombstone(Tombstone::UndatedAccess) && !self.is_unused_user_schema(user, name);
+        !is_initial
+            && !SYSTEM_SCHEMAS.contains(&name)
+            && (is_undated || self.has_tombstone(Tombstone::Schema(name.to_owned())))
+    }
+
+    fn is_access_unknown(&self, user: &str, schema: &str) -> bool {
+        let is_grant_unknown = |role: &str| {
+            self.has_tombstone(Tombstone::UndatedAccess)
+                || self.has_tombstone(Tombstone::SchemaGrant(schema.to_owned(), role.to_owned()))
+        };
+        let Some(Schema { grants, .. }) = self.catalog.get_schema(schema).filter(|_| user != DEFAULT_ROLE) else {
+            return false;
+        };
+        let is_public = grants.get(PUBLIC_ROLE).is_some_and(|privileges| privileges.contains(&Privilege::Usage));
+        let is_role_unknown =
+            |role: &str| is_grant_unknown(role) || self.has_tombstone(Tombstone::Role(role.to_owned()));
+        is_grant_unknown(PUBLIC_ROLE)
+            || (!is_public && self.catalog.list_inherited_roles(user).into_iter().chain([user]).any(is_role_unknown))
+    }
+
+    /// Returns a schema other than `found_schema` in which the search for `item` can have ended.
+    fn find_other_schema<'a>(
+        &self,
+        user: &str,
+        schemas: &'a [String],
+        item: &str,
+        found_schema: &str,
+    ) -> Option<&'a str> {
+        let mut is_after_found = false;
+        schemas.iter().map(String::as_str).find(|&schema| {
+            is_after_found |= schema == found_schema;
+            let (exists, may_have_existed) =
+                (self.catalog.find_item(schema, item).is_some(), self.may_have_had_item(user, schema, item));
+            match is_after_found {
+                false => may_have_existed || (exists && self.is_access_unknown(user, schema)),
+                true if schema == found_schema || !(exists || may_have_existed) => false,
+                true => {
+                    self.is_access_unknown(user, found_schema) || !self.catalog.may_search_schema(user, found_schema)
+                }
+            }
+        })
+    }
+
+    /// Returns why `condition` is not known to have held.
+    fn describe_condition(&self, condition: &CatalogCondition) -> Option<String> {
+        match condition {
+            CatalogCondition::ItemName { id: Some(id), .. } => self.describe_creation(self.catalog.get_item(*id)?),
+            CatalogCondition::SearchResult { user, schemas, name, id: Some(id) } => {
+                let item = self.catalog.get_item(*id)?;
+                let other_schema = self.find_other_schema(user, schemas, name, &item.name.schema);
+                self.describe_creation(item)
+                    .or(other_schema.map(|schema| format!("\"{name}\" can then have meant {schema}.{name}")))
+            }
+            CatalogCondition::SearchableSchema { user, schema, .. } => (self.is_schema_unknown(user, schema)
+                || self.is_access_unknown(user, schema))
+            .then(|| format!("it is unknown whether schema {schema} was then in the search path")),
+            CatalogCondition::SchemaOid { name, .. } => {
+                self.is_schema_unknown("", name).then(|| format!("it is unknown whether schema {name} existed then"))
+            }
+            _ => None,
+        }
+    }
+
+    fn describe_creation(&self, item: &Item) -> Option<String> {
+        (self.catalog.get_first_timestamp(item) > self.timestamp)
+            .then(|| format!("{} was created at {}", item.name, item.created_at))
+    }
+
+    /// Returns why `item` is not known to have had its definition and its first `used_column_count` columns.
+    fn describe_definition(&self, item: &Item, used_column_count: usize) -> Option<String> {
+        let Some(table) = item.as_table() else {
+            // The since of a collection covers its creation.
+            return self.describe_creation(item).filter(|_| !item.is_collection());
+        };
+        // The table has no later dated column, and an earlier one would follow all undated ones.
+        let is_undated = table.column_timestamps.is_empty() && self.has_tombstone(Tombstone::UndatedColumns);
+        let column = table.columns.get(table.count_original_columns()..used_column_count)?.last()?;
+        is_undated
+            .then(|| format!("an earlier release added column \"{}\" of {} at an unknown time", column.name, item.name))
+    }
+
+    fn describe_system_reads(&self, system_reads: SystemReads) -> Option<String> {
+        let is_unknown = self.timestamp < self.catalog.history.since || self.has_tombstone(Tombstone::SystemRelations);
+        (is_unknown && system_reads >= SystemReads::Schemas)
+            .then(|| "the query reads system relations, whose rows of that time are not stored".to_owned())
+    }
+}
+
+impl Catalog {
+    /// Fails with 72000 unless `read_set` is known to have been the same at `timestamp` as in this catalog, which is
+    /// [rewound](Self::rewind_to) to that time. No relation is readable while a restore was loading the rows.
+    pub fn check_recorded(&self, read_set: &CatalogReadSet, timestamp: Timestamp) -> SqlResult<()> {
+        if let Some(end) = self.find_restore_end(timestamp).filter(|_| read_set.list_definitions().next().is_some()) {
+            return Err(build_unreadable_error(
+                timestamp,
+                format!("it is between a backup and the end of its restore at {end}"),
+            ));
+        }
+        let uncertainty = Uncertainty { catalog: self, timestamp };
+        let mut cause = uncertainty.describe_system_reads(read_set.system_reads);
+        if timestamp < self.history.since && read_set.system_reads != SystemReads::Types {
+            let describe_definition =
+                |(id, column_count)| uncertainty.describe_definition(self.get_item(id)?, column_count);
+            cause = cause
+                .or_else(|| read_set.list_conditions().find_map(|condition| uncertainty.describe_condition(condition)))
+                .or_else(|| read_set.list_definitions().find_map(describe_definition));
+        }
+        let hint =
+            "Qualify the names with their schemas and use only the columns of that time, or use a later timestamp.";
+        cause.map_or(Ok(()), |cause| Err(build_unreadable_error(timestamp, cause).with_hint(hint)))
+    }
+
+    /// Returns whether some role can have lost a privilege after `timestamp`, in a version that is evicted.
+    pub fn has_evicted_revocation(&self, timestamp: Timestamp) -> bool {
+        self.history.tombstones.has_change_after(Tombstone::Revocation, timestamp)
+    }
+}
+
+/// Returns error 72000 for a read at `timestamp`.
+pub fn build_unreadable_error(timestamp: Timestamp, cause: impl std::fmt::Display) -> SqlError {
+    SqlError::new(SqlState::SNAPSHOT_TOO_OLD, format!("timestamp {timestamp} is not readable: {cause}"))
+}

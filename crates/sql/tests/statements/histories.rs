@@ -1,0 +1,107 @@
+//! The catalog at earlier timestamps, before and after its versions are evicted.
+
+use proptest::prelude::*;
+use tidemark_catalog::{Catalog, CatalogOp, MAX_HISTORY_BYTES};
+use tidemark_repr::{SqlResult, Timestamp};
+use tidemark_sql::{BindContext, bind, build_system_rows, parse};
+
+use super::Session;
+
+/// `@` stands for a schema, and `#` for a number that no other statement has.
+const STATEMENTS: [&str; 18] = [
+    "CREATE SCHEMA @",
+    "DROP SCHEMA @ CASCADE",
+    "CREATE TABLE @.loads (id int); GRANT SELECT ON @.loads TO PUBLIC",
+    "CREATE OR REPLACE VIEW @.loads AS SELECT *, # AS id FROM notes; GRANT SELECT ON @.loads TO PUBLIC",
+    "CREATE MATERIALIZED VIEW @.totals AS SELECT count(*) FROM @.loads",
+    "CREATE INDEX ON @.loads (id)",
+    "DROP TABLE @.loads CASCADE",
+    "DROP VIEW @.loads CASCADE",
+    "ALTER TABLE @.loads ADD column_# int DEFAULT #",
+    "ALTER MATERIALIZED VIEW @.totals SET (RETAIN HISTORY FOR '#s')",
+    "GRANT USAGE ON SCHEMA @ TO clerk",
+    "REVOKE USAGE ON SCHEMA @ FROM clerk",
+    "CREATE ROLE @_team; GRANT USAGE ON SCHEMA @ TO @_team; GRANT ALL ON notes TO @_team",
+    "GRANT @_team TO clerk",
+    "REVOKE @_team FROM clerk",
+    "DROP ROLE @_team",
+    "CREATE CLUSTER @",
+    "DROP CLUSTER @",
+];
+
+/// Returns the rows of the system relations that together show every object.
+fn format_objects(catalog: &Catalog) -> String {
+    let relations = ["pg_class", "pg_attribute", "pg_namespace", "pg_roles", "pg_auth_members", "pg_index"];
+    let names = relations.map(|name| format!("pg_catalog.{name}"));
+    let names = names.iter().map(String::as_str).chain(["tidemark.objects", "tidemark.clusters"]);
+    let rows = Vec::from_iter(names.map(|name| build_system_rows(catalog, name, "postgres").unwrap()));
+    format!("{rows:?}")
+}
+
+/// Returns the plan of `query` for the role `clerk`. It must be known to hold at `checked_timestamp`.
+fn format_plan(catalog: &Catalog, query: &str, checked_timestamp: Option<Timestamp>) -> SqlResult<String> {
+    let search_path = ["front", "back"].map(String::from).to_vec();
+    let context = BindContext { user: catalog.identify_role("clerk").unwrap(), search_path, ..BindContext::default() };
+    let bound = bind(catalog, &context, &parse(query)?[0], &[])?;
+    checked_timestamp.map_or(Ok(()), |timestamp| catalog.check_recorded(&bound.read_set, timestamp))?;
+    Ok(format!("{:?}", bound.plan))
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 24, failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn a_rewound_catalog_is_that_of_its_time_or_refuses_the_query(
+        steps in prop::collection::vec((0..STATEMENTS.len(), prop::sample::select(&["front", "back"][..])), 60),
+        evicted_count in 0..60_usize,
+    ) {
+        let mut session = Session::new();
+        session.execute("CREATE ROLE clerk; CREATE SCHEMA front; CREATE SCHEMA back; GRANT USAGE ON SCHEMA back TO clerk").unwrap();
+        let mut catalogs = Vec::new();
+        for (number, (index, schema)) in steps.into_iter().enumerate() {
+            session.execute(&STATEMENTS[index].replace('@', schema).replace('#', &(number + 1).to_string())).ok();
+            catalogs.push(session.catalog.clone());
+        }
+        let (current, mut compacted) = (&session.catalog, session.catalog.clone());
+        let since = catalogs[evicted_count].get_change_timestamp();
+        compacted.apply(&CatalogOp::CompactHistory { since }, 0).unwrap();
+        catalogs.dedup_by_key(|catalog| catalog.get_change_timestamp());
+        for expected in catalogs {
+            let timestamp = expected.get_change_timestamp();
+            prop_assert_eq!(format_objects(&current.rewind_to(timestamp)), format_objects(&expected));
+            let (expected, rewound) = (expected.with_privileges_of(current), compacted.rewind_to(timestamp));
+            for query in ["TABLE loads", "TABLE back.loads", "SELECT current_schemas(false)", "SELECT 'back'::regnamespace::oid"] {
+                let plan = format_plan(&rewound, query, Some(timestamp)).ok();
+                if plan.is_some() || timestamp >= since {
+                    prop_assert_eq!(plan, format_plan(&expected, query, None).ok(), "{} at {}", query, timestamp);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn the_limit_of_the_history_leaves_live_relations_readable() {
+    let mut session = Session::new();
+    session.execute("CREATE ROLE clerk SUPERUSER; CREATE SCHEMA back; CREATE TABLE back.loads (id int)").unwrap();
+    let (timestamp, expected) =
+        (session.catalog.get_change_timestamp(), format_plan(&session.catalog, "TABLE loads", None));
+    session.execute("ALTER TABLE back.loads ADD weight int").unwrap();
+    let padding = "x".repeat(2000);
+    for index in 0..7000 {
+        session.execute(&format!("CREATE VIEW back.v{index} AS SELECT '{padding}'; DROP VIEW back.v{index}")).unwrap();
+        assert!(session.catalog.count_history_bytes() <= MAX_HISTORY_BYTES);
+    }
+    assert!(tidemark_catalog::count_message_bytes(&session.catalog) as u64 <= MAX_HISTORY_BYTES);
+    let rewound = session.catalog.rewind_to(timestamp);
+    assert_eq!(format_plan(&rewound, "TABLE loads", Some(timestamp)), expected);
+    assert_eq!(format_plan(&rewound, "TABLE pg_class", Some(timestamp)).unwrap_err().state.to_string(), "72000");
+}
+
+#[test]
+fn the_history_keeps_no_former_password() {
+    let mut session = Session::new();
+    session.execute("CREATE ROLE clerk PASSWORD 'former'; ALTER ROLE clerk PASSWORD 'present'").unwrap();
+    let contents = format!("{:?}", session.catalog);
+    assert!(contents.contains("present") && !contents.contains("former"));
+}
