@@ -1,7 +1,7 @@
 //! The encoding of every value that a replica stores.
 //!
-//! A stored type is separate from the types in memory and on the wire, and golden bytes pin it. Format 2 is
-//! MessagePack with named fields; frequent values have names of one letter. It grows without a new version by:
+//! A stored type is separate from the types in memory and on the wire, and golden bytes pin it. Formats 2 and 3
+//! are MessagePack with named fields; frequent values have names of one letter. A type grows without a new version by:
 //!
 //! - a new variant, or
 //! - a new field with `#[serde(default, skip_serializing_if = ...)]`, whose absence means what older values meant.
@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{LogPosition, NodeId};
 
-/// A type of format 2.
+/// A type of the current format, which also decodes its values of format 2.
 pub trait Stored: Serialize + DeserializeOwned {
     /// The same value in format 1. This type never changes.
     type Format1: DeserializeOwned;
@@ -48,21 +48,24 @@ impl<T: Stored> Stored for Vec<T> {
 pub enum Format {
     /// Only read.
     Version1 = 1,
-    /// Read and written.
+    /// Only read.
     Version2 = 2,
+    /// Read and written.
+    Version3 = 3,
 }
 
 impl Format {
     /// The format that this build writes.
-    pub const CURRENT: Self = Self::Version2;
+    pub const CURRENT: Self = Self::Version3;
 
     /// Returns the format with the number `version`, or the error for a file of a later build.
     pub fn from_version(version: u32) -> io::Result<Self> {
         match version {
             1 => Ok(Self::Version1),
             2 => Ok(Self::Version2),
+            3 => Ok(Self::Version3),
             _ => Err(io::Error::other(format!(
-                "the files have format version {version}, and this build reads 1 and 2; run the build that wrote them"
+                "the files have format version {version}, and this build reads 1 to 3; run the build that wrote them"
             ))),
         }
     }
@@ -72,7 +75,7 @@ impl Format {
         // The checksum of `bytes` has matched, so a failure is no corruption, and must not cause a truncation.
         let result = match self {
             Self::Version1 => postcard::from_bytes(bytes).map(T::from_format_1).map_err(|error| error.to_string()),
-            Self::Version2 => rmp_serde::from_slice(bytes).map_err(|error| error.to_string()),
+            Self::Version2 | Self::Version3 => rmp_serde::from_slice(bytes).map_err(|error| error.to_string()),
         };
         result.map_err(|cause| {
             io::Error::other(format!("cannot decode a stored value ({cause}); run the build that wrote it"))

@@ -115,13 +115,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn format_1_converts_to_the_golden_bytes_of_format_2() {
+    fn format_1_converts_to_the_golden_bytes_of_format_3() {
         let format_1 = b"\x01s\x01\x03\x01\x02\x01\x06\x01\x14\x03\x02\x01\x06\x01\x05\x01\x64\x09\x0a";
-        let format_2 = b"\0\x02\x82\xa5state\xc4\x01s\xa4logs\x91\x84\xa3log\x03\xa8position\x93\x02\x01\x06\
+        let format_3 = b"\0\x03\x82\xa5state\xc4\x01s\xa4logs\x91\x84\xa3log\x03\xa8position\x93\x02\x01\x06\
             \xa8advances\x91\x84\xa1t\x14\xa1p\x93\x02\x01\x06\xa1w\x91\x05\
             \xa1c\x91\x92\x64\xc4\x10\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x09\xb1compacted_through\x0a";
         let (state, logs) = decode_snapshot(format_1).unwrap();
-        assert_eq!(encode_snapshot(state.to_vec(), &logs).unwrap(), format_2);
-        assert_eq!(decode_snapshot(format_2).unwrap(), (state, logs));
+        assert_eq!(encode_snapshot(state.to_vec(), &logs).unwrap(), format_3);
+        assert_eq!(decode_snapshot(format_3).unwrap(), (state, logs));
     }
 }

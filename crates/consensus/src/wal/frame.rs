@@ -58,7 +58,10 @@ fn convert_to_u32(length: u64) -> io::Result<u32> {
 #[derive(Clone, Copy)]
 pub enum Framing {
     Version1,
-    Version2 { salt: Salt },
+    /// Also that of format 3, whose records are the same.
+    Version2 {
+        salt: Salt,
+    },
 }
 
 /// A random number in the header of a segment.

@@ -1,7 +1,8 @@
 //! The first message in each direction of a connection, and the rule by which a peer is admitted. No I/O.
 //!
 //! Every protocol version must be able to tell every other why it is refused. So the layouts of
-//! [`Greeting`] and of the error in [`Answer`] never change, and [`Extension`] only grows at its end.
+//! [`Greeting`] and of the error in [`Answer`] never change. Among the versions that one build speaks,
+//! [`Extension`] only grows at its end.
 
 use std::fmt;
 
@@ -19,14 +20,17 @@ pub(super) struct VersionRange {
 
 /// The latest protocol version of this build. The tests of `tidemark-protocol` pin the bytes of its messages.
 pub const PROTOCOL_VERSION: u32 = 4;
-/// The earliest protocol version of this build. A release that changes the result of any query must raise it above the
-/// versions of all earlier releases: the replicas of a view would diverge, and so would the rows of a subscriber.
+/// The earliest protocol version of this build.
 pub const MIN_PROTOCOL_VERSION: u32 = 4;
 pub(super) const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: MIN_PROTOCOL_VERSION, max: PROTOCOL_VERSION };
 
+/// A release that changes the result of any query, or what a stored plan can reveal, must raise this. Builds that differ
+/// in it refuse each other, because the replicas of a view would diverge, and an upgrade plans all views again.
+pub const RESULTS_VERSION: u32 = 4;
+
 /// Returns a text that two builds share only if every query has the same result in both. The coordinators store it.
 pub fn format_results_version() -> String {
-    format!("{MIN_PROTOCOL_VERSION}/{}", tidemark_repr::datetime::get_zone_database_version())
+    format!("{RESULTS_VERSION}/{}", tidemark_repr::datetime::get_zone_database_version())
 }
 
 impl VersionRange {
@@ -43,7 +47,7 @@ impl fmt::Display for VersionRange {
     }
 }
 
-/// All that version 1 sends.
+/// The part of a hello that every version has.
 #[derive(Serialize, Deserialize)]
 struct Greeting {
     max_version: u32,
@@ -53,11 +57,11 @@ struct Greeting {
     service_index: u32,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Extension {
     min_version: u32,
     identity: Option<DeploymentIdentity>,
-    zone_database: String,
+    results_version: String,
     epoch: Option<u64>,
 }
 
@@ -69,8 +73,8 @@ pub(super) struct Endpoint {
     pub deployment_id: String,
     /// `None` until the process has learned it.
     pub identity: Option<DeploymentIdentity>,
-    /// The release of the compiled time zone rules. With different rules, the replicas of a view would diverge.
-    pub zone_database: String,
+    /// See [`format_results_version`].
+    pub results_version: String,
     /// The last epoch of the coordinators that it has seen.
     pub epoch: Option<u64>,
 }
@@ -88,25 +92,27 @@ pub(super) type Answer = Result<Admission, String>;
 impl Endpoint {
     /// Encodes the message with which this end dials `service`.
     pub fn encode_hello(self, service: Service) -> postcard::Result<Vec<u8>> {
-        let Self { versions, name, deployment_id, identity, zone_database, epoch } = self;
+        let Self { versions, name, deployment_id, identity, results_version, epoch } = self;
         let greeting = Greeting { max_version: versions.max, deployment_id, name, service_index: service as u32 };
-        postcard::to_stdvec(&(greeting, Extension { min_version: versions.min, identity, zone_database, epoch }))
+        postcard::to_stdvec(&(greeting, Extension { min_version: versions.min, identity, results_version, epoch }))
     }
 
     /// Returns the dialing end, and the index of the service that it asks for.
     pub fn decode_hello(bytes: &[u8]) -> postcard::Result<(Self, u32)> {
         let (Greeting { max_version, deployment_id, name, service_index }, rest) = postcard::take_from_bytes(bytes)?;
-        let Extension { min_version, identity, zone_database, epoch } = match max_version {
-            1 => Extension { min_version: 1, identity: None, zone_database: String::new(), epoch: None },
-            _ => postcard::from_bytes(rest)?,
+        let Extension { min_version, identity, results_version, epoch } = if max_version < MIN_PROTOCOL_VERSION {
+            // The version alone refuses this peer, whatever follows its greeting.
+            Extension { min_version: max_version, ..Extension::default() }
+        } else {
+            postcard::from_bytes(rest)?
         };
         let versions = VersionRange { min: min_version, max: max_version };
-        Ok((Self { versions, name, deployment_id, identity, zone_database, epoch }, service_index))
+        Ok((Self { versions, name, deployment_id, identity, results_version, epoch }, service_index))
     }
 
     /// Returns the version in which this end serves the service `service_index` to `peer`, or the reason for a refusal.
     pub fn admit_peer(&self, peer: &Self, service_index: u32) -> Result<u32, String> {
-        let Self { versions, name, deployment_id, identity, zone_database, .. } = self;
+        let Self { versions, name, deployment_id, identity, results_version, .. } = self;
         let Some(version) = versions.find_highest_common(peer.versions) else {
             return Err(format!(
                 "{name} speaks protocol {versions}, and {} speaks {}; run the same release on both",
@@ -122,10 +128,10 @@ impl Endpoint {
                 peer.deployment_id
             ));
         }
-        if *zone_database != peer.zone_database {
+        if *results_version != peer.results_version {
             return Err(format!(
-                "{name} has the time zone rules {zone_database}, and {} has {}; run the same release on both",
-                peer.name, peer.zone_database
+                "{name} has the results version and time zone rules {results_version}, and {} has {}; run the same release on both",
+                peer.name, peer.results_version
             ));
         }
         match (*identity, peer.identity) {
@@ -149,7 +155,7 @@ mod tests {
             name: name.into(),
             deployment_id: "d".into(),
             identity: None,
-            zone_database: String::new(),
+            results_version: String::new(),
             epoch: None,
         }
     }
@@ -183,15 +189,17 @@ mod tests {
     }
 
     #[test]
-    fn a_peer_with_other_time_zone_rules_is_refused() {
-        let build = |name, release: &str| Endpoint { zone_database: release.into(), ..build_endpoint(name, 2, 2) };
+    fn a_peer_with_a_common_protocol_and_other_results_is_refused() {
+        let build = |name, release: &str| Endpoint { results_version: release.into(), ..build_endpoint(name, 9, 9) };
         let admit = |release| {
             let (peer, service_index) =
                 Endpoint::decode_hello(&build("b", release).encode_hello(Service::Peek).unwrap()).unwrap();
-            build("a", "2026f").admit_peer(&peer, service_index)
+            build("a", "4/2026f").admit_peer(&peer, service_index)
         };
-        assert_eq!(admit("2026f"), Ok(2));
-        assert!(admit("2027a").unwrap_err().starts_with("a has the time zone rules 2026f, and b has 2027a"));
+        assert_eq!(admit("4/2026f"), Ok(9));
+        for other in ["5/2026f", "4/2027a"] {
+            assert!(admit(other).unwrap_err().contains(&format!("rules 4/2026f, and b has {other}")));
+        }
     }
 
     #[test]

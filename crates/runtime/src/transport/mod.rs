@@ -17,7 +17,7 @@ mod turns;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use handshake::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, format_results_version};
+pub use handshake::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, RESULTS_VERSION, format_results_version};
 pub use network::{Connection, KnownEpochs, Listener, Network, NetworkConfig};
 pub use receiver::Receiver;
 pub use request::{RpcClient, RpcPool, serve_requests};

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
-use super::handshake::{Admission, Answer, Endpoint, PROTOCOL_VERSIONS};
+use super::handshake::{Admission, Answer, Endpoint, PROTOCOL_VERSIONS, format_results_version};
 use super::sender::Outbox;
 use super::{Message, NodeCredentials, Receiver, RpcError, Sender, Service};
 use crate::DeploymentIdentity;
@@ -81,13 +81,17 @@ impl Socket {
         Ok(body)
     }
 
-    fn into_connection<Out: Message, In: Message>(self, service: Service) -> Connection<Out, In> {
+    fn into_connection<Out: Message, In: Message>(self, service: Service, version: u32) -> Connection<Out, In> {
         let labels = [("service", format!("{service:?}"))];
-        let outbox = Arc::new(Outbox::new(self.writer, metrics::counter!("tidemark_rpc_sent_bytes_total", &labels)));
+        let sent_bytes = metrics::counter!("tidemark_rpc_sent_bytes_total", &labels);
+        let outbox = Arc::new(Outbox::new(self.writer, version, sent_bytes));
         let received_bytes = metrics::counter!("tidemark_rpc_received_bytes_total", &labels);
         (Sender::spawn(outbox.clone()), Receiver::new(outbox, self.reader, received_bytes))
     }
 }
+
+/// A socket after the hello, with its negotiated protocol version.
+type AdmittedSocket = (Socket, u32);
 
 /// A connection that sends `Out` and receives `In`. Its I/O runs on the runtime that created it.
 pub type Connection<Out, In> = (Sender<Out>, Receiver<In>);
@@ -108,7 +112,7 @@ struct NetworkState {
     identity: OnceLock<DeploymentIdentity>,
     known_epochs: watch::Sender<KnownEpochs>,
     /// The listeners by the index of their service.
-    services: Mutex<HashMap<u32, mpsc::Sender<Socket>>>,
+    services: Mutex<HashMap<u32, mpsc::Sender<AdmittedSocket>>>,
     refusal_logged_at: Mutex<Option<Instant>>,
     accept_task: AbortHandle,
 }
@@ -177,13 +181,13 @@ impl Network {
         service: Service,
     ) -> Result<Connection<Out, In>, RpcError> {
         match tokio::time::timeout(CALL_TIMEOUT, self.dial(address, service)).await {
-            Ok(Ok(socket)) => Ok(socket.into_connection(service)),
+            Ok(Ok((socket, version))) => Ok(socket.into_connection(service, version)),
             Ok(Err(error)) => Err(RpcError::NotSent(format!("{address}: {error:#}"))),
             Err(_) => Err(RpcError::NotSent(format!("{address}: no handshake within {CALL_TIMEOUT:?}"))),
         }
     }
 
-    async fn dial(&self, address: &str, service: Service) -> anyhow::Result<Socket> {
+    async fn dial(&self, address: &str, service: Service) -> anyhow::Result<AdmittedSocket> {
         let config = &self.0.config;
         let stream = TcpStream::connect(address, config.listen_address.ip()).await?;
         let mut socket = match &config.credentials {
@@ -195,7 +199,7 @@ impl Network {
         };
         socket.write_handshake(&self.0.build_endpoint().encode_hello(service)?).await?;
         match postcard::from_bytes::<Answer>(&socket.read_handshake().await?)? {
-            Ok(Admission::Accepted { .. }) => Ok(socket),
+            Ok(Admission::Accepted { version }) => Ok((socket, version)),
             Ok(Admission::ServiceUnavailable) => bail!("the node does not serve {service:?} now"),
             Err(reason) => {
                 self.0.log_refusal(address, &reason);
@@ -212,7 +216,7 @@ impl NetworkState {
             name: self.config.name.clone(),
             deployment_id: self.config.deployment_id.clone(),
             identity: self.identity.get().copied(),
-            zone_database: tidemark_repr::datetime::get_zone_database_version().to_owned(),
+            results_version: format_results_version(),
             epoch: self.known_epochs.borrow().epochs.last().copied(),
         }
     }
@@ -263,8 +267,8 @@ impl NetworkState {
             }
         };
         socket.write_handshake(&postcard::to_stdvec(&answer)?).await?;
-        if let Some(permit) = permit {
-            permit.send(socket);
+        if let (Some(permit), Ok(Admission::Accepted { version })) = (permit, answer) {
+            permit.send((socket, version));
         }
         Ok(())
     }
@@ -297,13 +301,14 @@ async fn accept_connections(listener: TcpListener, state: Weak<NetworkState>) {
 /// The incoming connections of one service.
 pub struct Listener<Out, In> {
     service: Service,
-    sockets: mpsc::Receiver<Socket>,
+    sockets: mpsc::Receiver<AdmittedSocket>,
     message_types: PhantomData<fn(Out) -> In>,
 }
 
 impl<Out: Message, In: Message> Listener<Out, In> {
     /// Waits for a connection. Returns `None` once the network is dropped. Cancel safe.
     pub async fn accept(&mut self) -> Option<Connection<Out, In>> {
-        Some(self.sockets.recv().await?.into_connection(self.service))
+        let (socket, version) = self.sockets.recv().await?;
+        Some(socket.into_connection(self.service, version))
     }
 }

@@ -113,6 +113,7 @@ impl Queue {
 /// State shared by the senders, the writer task and the receiver of one connection.
 pub(super) struct Outbox {
     id: usize,
+    protocol_version: u32,
     queue: Mutex<Queue>,
     turns: Mutex<Turns>,
     /// Held by the first waiter of each [`Priority`], so a drained buffer wakes no other.
@@ -124,11 +125,16 @@ pub(super) struct Outbox {
 }
 
 impl Outbox {
-    pub(super) fn new(stream: Box<dyn AsyncWrite + Unpin + Send + Sync>, sent_bytes: metrics::Counter) -> Self {
+    pub(super) fn new(
+        stream: Box<dyn AsyncWrite + Unpin + Send + Sync>,
+        protocol_version: u32,
+        sent_bytes: metrics::Counter,
+    ) -> Self {
         static NEXT_ID: AtomicUsize = AtomicUsize::new(0);
         let writer = Some(Writer { stream, buffer: Vec::new(), needs_flush: false });
         Self {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            protocol_version,
             queue: Mutex::new(Queue { writer, has_sent_since_heartbeat: true, ..Queue::default() }),
             turns: Mutex::default(),
             turn_locks: Default::default(),
@@ -433,6 +439,11 @@ impl<T: Serialize> Sender<T> {
     /// Returns a number that is greater for a later connection of this process.
     pub fn get_connection_id(&self) -> usize {
         self.0.0.id
+    }
+
+    /// Returns the protocol version that both ends agreed on. No message of a later one may be sent.
+    pub fn get_protocol_version(&self) -> u32 {
+        self.0.0.protocol_version
     }
 
     /// Returns the number of bytes that the socket has not accepted yet.

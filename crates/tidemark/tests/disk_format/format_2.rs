@@ -92,13 +92,13 @@ async fn only_stored_values_are_followed_across_the_upgrade() {
 }
 
 #[tokio::test]
-async fn a_new_backup_has_a_version_that_the_release_of_format_2_refuses() {
+async fn a_new_backup_has_a_version_that_earlier_releases_refuse() {
     let (cluster, directory) = (TestCluster::start_small(), tempfile::tempdir().unwrap());
     let output = cluster.run_tool(&["backup", directory.path().to_str().unwrap()]);
     assert!(output.status.success(), "{output:?}");
     let manifest = std::fs::read(directory.path().join("manifest.json")).unwrap();
     let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
-    assert!(manifest["format_version"].as_u64() > Some(2), "{manifest}");
+    assert!(manifest["format_version"].as_u64() > Some(3), "{manifest}");
 }
 
 #[test]
@@ -108,6 +108,7 @@ fn a_directory_is_refused_by_releases_before_its_last_one() {
     for node in cluster.list_nodes() {
         record = serde_json::from_slice(&std::fs::read(node.data_dir.join("identity.json")).unwrap()).unwrap();
         assert!(!record.contains_key("deployment"), "the release of format 2 would start {}", node.name);
+        assert!(record["version"].as_u64() > Some(1), "a32ec70 would start {}", node.name);
     }
     record.remove("checksum");
     record["version"] = (record["version"].as_u64().unwrap() + 1).into();
@@ -120,11 +121,14 @@ fn a_directory_is_refused_by_releases_before_its_last_one() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("a later release has used"), "{output:?}");
 }
 
-/// Only a new `MIN_PROTOCOL_VERSION` makes the coordinators record an upgrade.
+/// Only a new `RESULTS_VERSION` makes the coordinators record an upgrade and plan the views again.
 #[test]
-fn a_release_that_changes_results_shares_no_protocol_version_with_its_predecessor() {
+fn a_release_that_changes_results_has_a_new_results_version() {
     let releases: Vec<_> = include_str!("../../../../CHANGELOG.md").split("\n## ").skip(1).collect();
-    let (_, text) = releases[1].split_once("The protocol between nodes is version ").expect("each release states it");
-    let previous_version: u32 = text.split([',', '.', ' ']).next().unwrap().parse().unwrap();
-    assert!(!releases[0].contains("\n### Results") || tidemark_runtime::MIN_PROTOCOL_VERSION > previous_version);
+    let parse_version = |release: &str| -> u32 {
+        let (_, text) = release.split_once("The results version is ").expect("each release states it");
+        text.split([',', '.', ' ']).next().unwrap().parse().unwrap()
+    };
+    assert_eq!(parse_version(releases[0]), tidemark_runtime::RESULTS_VERSION);
+    assert!(!releases[0].contains("\n### Results") || tidemark_runtime::RESULTS_VERSION > parse_version(releases[1]));
 }
