@@ -29,10 +29,13 @@ and rows, because the coordinator refuses those without a reason.
 
 The new limits. One measurement of the catalog for each transaction with both DDL and rows. No change of format.
 
-## Still open
+## Above 1 GiB
 
-A catalog that 0efc66b let grow above 1 GiB without its stages, such as 270 definitions of 4 MB, still exceeds one frame.
-That needs a snapshot in several messages.
+A catalog that 0efc66b let grow above 1 GiB still exceeded one frame. Cutting the encoded bytes into frames, the first idea, fails because a connection's
+queue has the same limit, and it needs two more copies of the catalog. The items now travel in frames of 1 MiB before the rest of the snapshot, encoded
+outside the hub's lock as the socket drains. The subscriber joins the broadcast afterwards, from the retained updates. A relay no longer forwards a snapshot:
+its group asks for one at the next cut. `a_catalog_above_the_limit_of_a_frame_arrives_in_chunks` sends 1,056 MiB over a socket. No whole deployment of that
+size was started. A coordinator's snapshot on disk is still one MessagePack value, of at most 4 GiB.
 
 ## Tests
 

@@ -20,3 +20,10 @@ If two deployments agree in those, a directory of one is a possible later or ear
 would also refuse a genuine one. The old files stay in `before-upgrade/`.
 
 **Cost.** None. **Test.** `an_upgrade_keeps_a_folded_date_that_the_query_also_has_as_a_literal` in `statements`.
+
+## Refusing instead of guessing
+
+"No fix is possible" was right about finding the zone, and wrong about the wrong answer: whether the guess matters is decidable. All zones that fit best are
+bound, and the view gives 0A000 unless their plans are equal. A default or `CHECK` keeps its stored constants instead, because refusing would stop all writes to its
+table. Three bindings show that most definitions do not depend on the zone; the others take two for each candidate.
+Test: `a_view_fails_where_the_zones_that_fit_its_constants_give_different_rows`.

@@ -28,3 +28,9 @@ its own schema.
 
 **Tests.** `view_inputs::restored_views_of_format_1_keep_their_rows` in `disk_format`, on the tester's backup. In `statements`,
 `an_upgrade_keeps_the_search_path_of_a_materialized_view` and two cases of `the_environment_is_recovered_from_the_stored_plan`.
+
+## Refusing instead of guessing
+
+Candidates that tie and give different plans now give 0A000, for search paths and for equal names. After `DROP SCHEMA`, no path explains `md5(current_schema())`,
+so all tie. Additional constants count against a candidate only if it explains all stored ones; otherwise the empty path could win by folding to NULL.
+Test: `a_view_fails_if_its_plan_does_not_determine_the_search_path`.

@@ -232,6 +232,9 @@ pub enum CatalogOp {
         /// No DDL is later.
         stored_at: Timestamp,
     },
+    /// Makes every password invalid until it is set again. Releases before a32ec70 acknowledged `PASSWORD NULL` without
+    /// storing it, and left no trace of the roles concerned.
+    SuspendPasswords,
 }
 
 /// The object of a privilege.
@@ -274,6 +277,8 @@ impl Catalog {
             operation,
             CatalogOp::Restore { .. }
                 | CatalogOp::CreateCluster { .. }
+                | CatalogOp::RebindView { .. }
+                | CatalogOp::SuspendPasswords
                 | CatalogOp::RequireRole(_)
                 | CatalogOp::Require(_)
                 | CatalogOp::CompactHistory { .. }
@@ -373,6 +378,7 @@ impl Catalog {
             }
             CatalogOp::DropCluster { id, cascade } => self.drop_cluster(*id, *cascade, timestamp)?,
             CatalogOp::CreateRole { name, options } => self.create_role(name, options, timestamp)?,
+            CatalogOp::SuspendPasswords => self.suspend_passwords()?,
             CatalogOp::AlterRole { name, options } => self.alter_role(name, options, timestamp)?,
             CatalogOp::DropRole { name } => self.drop_role(name, timestamp)?,
             CatalogOp::SetPrivileges { target, grantee, privileges, is_granted } => {
@@ -580,6 +586,7 @@ impl Catalog {
             is_superuser: options.is_superuser.unwrap_or(false),
             password_verifier: options.password_verifier.clone(),
             is_password_removed: options.removes_password,
+            is_password_suspended: false,
             member_of: BTreeSet::new(),
         };
         self.write_version(ObjectVersion::Role(name.to_owned(), Some(Arc::new(role))), timestamp);
@@ -596,6 +603,7 @@ impl Catalog {
             if options.password_verifier.is_some() || options.removes_password {
                 role.password_verifier.clone_from(&options.password_verifier);
                 role.is_password_removed = options.removes_password;
+                role.is_password_suspended = false;
             }
         })
     }

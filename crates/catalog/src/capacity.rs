@@ -8,9 +8,9 @@ use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use crate::{Catalog, CatalogOp, IdKind};
 
-/// Every node holds the catalog, and receives it in one message when it starts.
+/// Every node holds the catalog, and receives it when it starts.
 const MAX_CATALOG_BYTES: usize = 128 << 20;
-/// A backup of an earlier build can have a larger catalog. With the stages of its views, it must fit a frame of 1 GiB.
+/// A backup of an earlier build can have a larger catalog. Its stored form is several times as large, and must fit 4 GiB.
 const MAX_RESTORED_CATALOG_BYTES: usize = 768 << 20;
 /// An operation adds at most this multiple of its own size. `ADD COLUMN` stores its default three times.
 const MAX_GROWTH_FACTOR: usize = 4;

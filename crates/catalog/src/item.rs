@@ -359,6 +359,9 @@ pub struct Role {
     /// Whether the last change to the password removed it. A password file then no longer applies.
     #[serde(default)]
     pub is_password_removed: bool,
+    /// Whether the password admits nobody, because an earlier release can have removed it.
+    #[serde(default)]
+    pub is_password_suspended: bool,
     /// The roles whose privileges this role inherits.
     pub member_of: BTreeSet<String>,
 }

@@ -1,7 +1,8 @@
 //! The generations of each materialized view: how it is split, and which workers hold its partitions.
 //!
 //! A generation is added, hydrates, and becomes valid at the timestamp of the cut that switches to it. That ends the
-//! interval of its predecessor, which is removed once no reader needs it. Only its replicas ever change otherwise.
+//! interval of its predecessor, which is removed once no reader needs it. Otherwise only its replicas change,
+//! and at an upgrade its stages.
 //! Generations of one definition have equal contents, so the oldest remaining one also answers for the removed ones.
 
 use std::sync::Arc;
@@ -133,6 +134,13 @@ pub enum LayoutChange {
     Retire,
     /// Removes the layout of a dropped view.
     Drop,
+    /// Replaces the stages of a generation that no worker maintains yet.
+    SetStages {
+        /// The identifier of the generation.
+        generation: u32,
+        /// Its stages. Without any, it runs as one partition.
+        plan: Option<Arc<PhysicalPlan>>,
+    },
 }
 
 impl Metadata {
@@ -155,6 +163,10 @@ impl Metadata {
                 let generation = generations.iter_mut().find(|generation| generation.id == *id);
                 generation.expect("the leader places only existing generations").replicas[*index as usize] =
                     nodes.clone();
+            }
+            LayoutChange::SetStages { generation: id, plan } => {
+                let generation = generations.iter_mut().find(|generation| generation.id == *id);
+                generation.expect("the leader plans only existing generations").plan.clone_from(plan);
             }
             LayoutChange::Switch => {
                 generations.iter_mut().for_each(|generation| _ = generation.valid_from.get_or_insert(timestamp));

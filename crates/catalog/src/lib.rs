@@ -22,6 +22,8 @@ mod history;
 mod item;
 mod layout;
 pub mod metadata;
+mod migration;
+mod parts;
 mod physical_plan;
 mod privileges;
 mod read_set;
@@ -50,6 +52,7 @@ pub use guards::build_concurrent_ddl_error;
 pub use history::{MAX_HISTORY_BYTES, build_unreadable_error};
 pub use item::*;
 pub use layout::check_partition_count;
+pub use parts::find_input_arities;
 pub use physical_plan::{HotKeys, PhysicalPlan, StagePlan};
 pub use privileges::{RoleIdentity, build_dropped_error};
 pub use read_set::{CatalogReadSet, SystemReads};
@@ -128,6 +131,7 @@ impl Default for Catalog {
                     is_superuser,
                     password_verifier: None,
                     is_password_removed: false,
+                    is_password_suspended: false,
                     member_of: BTreeSet::new(),
                 };
                 (name.to_owned(), Arc::new(role))

@@ -15,6 +15,7 @@ use crate::{Catalog, CatalogOp};
 
 /// The job of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename = "NodeRole")]
 pub enum Role {
     /// Keeps the metadata, commits cuts and holds an oracle register.
     Coordinator,

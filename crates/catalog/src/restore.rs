@@ -129,6 +129,13 @@ impl Catalog {
         &self.restores.intervals
     }
 
+    /// Returns a copy in which queries can be bound even if a restore is incomplete.
+    pub fn without_incomplete_restore(&self) -> Self {
+        let mut copy = self.clone();
+        copy.restores.incomplete_backup = None;
+        copy
+    }
+
     /// Fails with 55000 between the first and the last step of a restore.
     pub fn check_no_restore(&self) -> SqlResult<()> {
         let Some(backup_timestamp) = self.restores.incomplete_backup else { return Ok(()) };
@@ -212,6 +219,7 @@ impl Catalog {
             let (role, target_role) = (next.modify_role(DEFAULT_ROLE)?, self.require_role(DEFAULT_ROLE)?);
             role.password_verifier.clone_from(&target_role.password_verifier);
             role.is_password_removed = target_role.is_password_removed;
+            role.is_password_suspended = target_role.is_password_suspended;
         }
         for Cluster { name, replication_factor, .. } in source.list_clusters() {
             let replication_factor = *replication_factor;

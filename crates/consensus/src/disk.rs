@@ -88,18 +88,27 @@ pub fn encode_value(value: &impl Stored, buffer: &mut Vec<u8>) -> io::Result<()>
     rmp_serde::encode::write_named(buffer, value).map_err(io::Error::other)
 }
 
+/// What precedes a value of [`encode_versioned`].
+pub const VERSION_PREFIX: [u8; 2] = [0, Format::CURRENT as u8];
+
 /// Appends a zero, the format version and `value`. It is for values that peers copy between files of different formats.
 /// In format 1 such a value must be a single byte or start with another byte than zero.
 pub fn encode_versioned(value: &impl Stored, buffer: &mut Vec<u8>) -> io::Result<()> {
-    buffer.extend([0, Format::CURRENT as u8]);
+    buffer.extend(VERSION_PREFIX);
     encode_value(value, buffer)
 }
 
 /// Decodes the result of [`encode_versioned`], or a value of format 1.
 pub fn decode_versioned<T: Stored>(bytes: &[u8]) -> io::Result<T> {
+    let (format, value) = split_version(bytes)?;
+    format.decode_value(value)
+}
+
+/// Returns the format that the prefix of `bytes` names, or format 1 if there is none, and the remaining bytes.
+pub fn split_version(bytes: &[u8]) -> io::Result<(Format, &[u8])> {
     match bytes {
-        [0, version, value @ ..] => Format::from_version((*version).into())?.decode_value(value),
-        _ => Format::Version1.decode_value(bytes),
+        [0, version, value @ ..] => Ok((Format::from_version((*version).into())?, value)),
+        _ => Ok((Format::Version1, bytes)),
     }
 }
 

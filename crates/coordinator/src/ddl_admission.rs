@@ -3,7 +3,7 @@
 use tidemark_catalog::{Catalog, CatalogCapacity, CatalogOp};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
-use crate::state::decode_named;
+use crate::stored::decode_named;
 
 /// A command with this much DDL takes no more. No cut commits while the coordinators replicate it.
 const FULL_COMMAND_BYTES: usize = 16 << 20;
@@ -25,12 +25,12 @@ impl DdlAdmission {
 
     /// Returns whether `operations` must wait for a later command.
     pub(crate) fn must_defer(&self, operations: &[CatalogOp]) -> bool {
-        self.command_bytes >= FULL_COMMAND_BYTES && !is_exempt(operations)
+        self.command_bytes >= FULL_COMMAND_BYTES && !operations.is_empty()
     }
 
     /// Fails unless `operations` may be applied to `catalog` in this command.
     pub(crate) fn admit_operations(&mut self, catalog: &Catalog, operations: &[CatalogOp]) -> SqlResult<()> {
-        if is_exempt(operations) {
+        if operations.is_empty() {
             return Ok(());
         }
         self.capacity.admit_operations(catalog, operations)?;
@@ -49,11 +49,4 @@ impl DdlAdmission {
         }
         Ok(())
     }
-}
-
-/// A transaction without DDL needs no check, and the leader's own upgrade of views must be in its first command.
-fn is_exempt(operations: &[CatalogOp]) -> bool {
-    operations
-        .iter()
-        .all(|operation| matches!(operation, CatalogOp::RebindView { .. } | CatalogOp::UpgradeHistory { .. }))
 }

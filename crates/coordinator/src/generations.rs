@@ -21,7 +21,7 @@ use crate::stage_planning::{PlanQueue, PlanRequest};
 use crate::view_placement::ClusterWorkers;
 
 /// The size of the stages of all views, which every node receives with the catalog. Usual stages take a few KB.
-const MAX_TOTAL_STAGE_BYTES: usize = 64 << 20;
+pub(crate) const MAX_TOTAL_STAGE_BYTES: usize = 64 << 20;
 /// Each generation costs as much as the view, so a further one waits until the oldest is removed. The one that
 /// starts an archive is exempt, because the others are not removed before that archive has passed them.
 const MAX_GENERATION_COUNT: usize = 3;

@@ -34,6 +34,7 @@ use crate::placement::{self, CATCH_UP_MARGIN_MS, WorkerHealth};
 use crate::reconciler::{CostModel, Reconciler};
 use crate::stage_planning::{PlanRequest, PlanResult};
 use crate::state::{Command, RequestStatus, State};
+use crate::upgrade::Upgrade;
 use crate::witnesses::Witnesses;
 
 /// The interval of compaction commands and of failure detection.
@@ -59,6 +60,7 @@ pub(crate) struct Leader {
     copies: CopyPolicy,
     reconciler: Reconciler,
     admission: DdlAdmission,
+    pub(crate) upgrade: Upgrade,
     loads: ViewLoads,
     backpressure: Backpressure,
     /// The last compaction command.
@@ -100,6 +102,7 @@ impl Leader {
             copies: CopyPolicy::new(&state.metadata),
             reconciler: Reconciler::default(),
             admission: DdlAdmission::default(),
+            upgrade: Upgrade::default(),
             loads: ViewLoads::default(),
             backpressure: Backpressure::default(),
             compaction: Arc::default(),
@@ -254,6 +257,7 @@ impl Leader {
         let mut command = Command { skipped_ms: time.skipped_ms, ..Command::default() };
         let mut draft = MetadataDraft::new(&state.metadata, state.last_node_id, time.timestamp);
         let min_catalog_version = state.metadata.catalog.get_last_invalidation_version();
+        let is_upgraded = self.upgrade.push_step(&mut draft, &mut command);
         self.admission.start_command();
         let logs = self.cut_builder.build_advances(time.timestamp, min_catalog_version, |decision| {
             let operations = &decision.dependencies.operations;
@@ -261,7 +265,8 @@ impl Leader {
                 return false;
             }
             // The client repeats a transaction that a full command has refused.
-            let is_committed = !self.admission.must_defer(operations)
+            let is_committed = is_upgraded
+                && !self.admission.must_defer(operations)
                 && self.admission.admit_operations(&draft.get_metadata().catalog, operations).is_ok()
                 && draft.commit_transaction(&decision.dependencies).is_ok();
             if !is_committed {
@@ -273,7 +278,7 @@ impl Leader {
             if time.timestamp <= request_id.deadline && state.get_request_status(request_id) == RequestStatus::Pending {
                 let operations =
                     if let ChangeRequest::ExecuteDdl(operations) = &request { &operations[..] } else { &[] };
-                if self.admission.must_defer(operations) {
+                if !is_upgraded || self.admission.must_defer(operations) {
                     self.submit_request(request_id, request, now_ms);
                     continue;
                 }
@@ -318,7 +323,7 @@ impl Leader {
             command.subscribed = self.history.find_subscription_change(state);
             command.outage_sinces = self.history.find_outage_change(state);
         }
-        if draft.has_changes() || now_ms >= self.next_placement_ms {
+        if is_upgraded && (draft.has_changes() || now_ms >= self.next_placement_ms) {
             self.next_placement_ms = now_ms + PLACEMENT_INTERVAL_MS;
             self.review_placement(state, &mut draft);
         }

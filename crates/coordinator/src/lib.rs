@@ -34,6 +34,7 @@ mod stored;
 mod term;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod view_placement;
 mod witness_placement;
 mod witnesses;
@@ -44,7 +45,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use tidemark_catalog::{Catalog, CatalogOp};
 use tidemark_client::{FeedHub, OracleClient};
 use tidemark_consensus::{
     GroupConfig, GroupId, GroupOptions, HostConfig, IncarnationSource, RaftHost, ReplicatedMachine,
@@ -76,8 +76,8 @@ pub struct CoordinatorContext {
     pub deployment_id: String,
     /// The node's port.
     pub network: Network,
-    /// Returns the operations that upgrade the definitions of an earlier format. The coordinator has no binder.
-    pub list_upgrade_operations: fn(&Catalog) -> Vec<CatalogOp>,
+    /// The planner of stored views.
+    pub list_upgrade_operations: upgrade::ListUpgradeOperations,
     /// The planner of partitioned views.
     pub plan_stages: PlanStages,
 }
@@ -93,7 +93,7 @@ struct Coordinator {
     started_at: Instant,
     /// A random number, from which the epochs of this process are derived.
     epoch_seed: u64,
-    list_upgrade_operations: fn(&Catalog) -> Vec<CatalogOp>,
+    list_upgrade_operations: upgrade::ListUpgradeOperations,
     planner: StagePlanner,
 }
 

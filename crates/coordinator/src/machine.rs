@@ -6,7 +6,8 @@ use parking_lot::RwLock;
 use tidemark_consensus::StateMachine;
 use tidemark_repr::LogPosition;
 
-use crate::state::{Command, State, decode_named};
+use crate::state::State;
+use crate::stored::decode_command;
 
 /// Applies commands to a state that the rest of the coordinator reads.
 #[derive(Clone, Default)]
@@ -26,7 +27,7 @@ impl StateMachine for SharedState {
     type Output = bool;
 
     fn apply_command(&mut self, position: LogPosition, command: &[u8]) -> bool {
-        let result = decode_named::<Command>(command).and_then(|command| self.state.write().apply_command(&command));
+        let result = decode_command(command).and_then(|command| self.state.write().apply_command(&command));
         exit_on_divergence(result, format_args!("apply the command at index {}", position.index))
     }
 

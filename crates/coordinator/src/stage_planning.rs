@@ -135,17 +135,23 @@ fn may_need_stages(operation: &CatalogOp, is_partitioned_view: &impl Fn(&ItemKin
 }
 
 /// Plans one view at a time, also across terms and after a caller has gone.
-pub(crate) struct StagePlanner(Arc<Mutex<PlanStages>>);
+pub(crate) struct StagePlanner {
+    pub plan_stages: PlanStages,
+    lock: Arc<Mutex<()>>,
+}
 
 impl StagePlanner {
     pub(crate) fn new(plan_stages: PlanStages) -> Self {
-        Self(Arc::new(Mutex::new(plan_stages)))
+        Self { plan_stages, lock: Arc::default() }
     }
 
     pub(crate) async fn plan_view(&self, request: PlanRequest) -> PlanResult {
         let (item, hot_keys) = (request.item.clone(), request.hot_keys.clone());
-        let plan_stages = self.0.clone().lock_owned().await;
-        let planning = tidemark_runtime::task::spawn_blocking(move || request.compute_result(*plan_stages));
+        let (plan_stages, guard) = (self.plan_stages, self.lock.clone().lock_owned().await);
+        let planning = tidemark_runtime::task::spawn_blocking(move || {
+            let _guard = guard;
+            request.compute_result(plan_stages)
+        });
         planning.await.unwrap_or_else(|error| {
             tracing::error!(view = %item.name, %error, "cannot plan the stages of the view; it is not split");
             PlanResult { byte_count: count_message_bytes(&item), item, hot_keys, plan: None }

@@ -2,22 +2,20 @@
 //!
 //! A command states results, not requests: the leader has one command in flight at a time and decides
 //! everything against the state that the command will meet. Replaying a log therefore never depends on
-//! the placement policy of the version that replays it. Commands and snapshots are on-disk formats.
+//! the placement policy of the version that replays it. [`crate::stored`] has the rules for changing these types.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
-use tidemark_catalog::metadata::{Metadata, MetadataChange, MetadataUpdate};
+use tidemark_catalog::metadata::{Metadata, MetadataUpdate};
 use tidemark_consensus::disk::is_zero;
 use tidemark_protocol::control::{CommitOutcome, RequestId};
-use tidemark_repr::{CollectionId, LogId, LogPosition, NodeId, SqlResult, Timestamp};
+use tidemark_repr::{CollectionId, LogId, LogPosition, SqlResult, Timestamp};
 use tidemark_timeline::{
     Cut, CutHistory, CutTime, Lineage, LogAdvance, OracleValue, SkippedTime, TransactionId, get_closed_timestamp,
 };
-
-use crate::stored::{decode_snapshot, encode_snapshot};
 
 /// How long the outcome of a transaction is remembered after its deadline, and the result of a request after its cut.
 const DECISION_RETENTION_MS: u64 = 60_000;
@@ -35,6 +33,9 @@ pub(crate) struct Command {
     /// In the first command of an epoch, the leader's [results version](tidemark_runtime::format_results_version).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) results_version: Option<String>,
+    /// Replaces [`State::planned_results_version`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) planned_results_version: Option<String>,
     pub(crate) skipped_ms: u64,
     pub(crate) update: Option<Arc<MetadataUpdate>>,
     /// The results of the requests that this command handles.
@@ -79,6 +80,9 @@ pub(crate) struct State {
     pub(crate) last_cut: Timestamp,
     #[serde(default)]
     pub(crate) lineage: Lineage,
+    /// The results version of all stored plans. Formats 1 and 2 have none.
+    #[serde(default)]
+    pub(crate) planned_results_version: Option<String>,
     pub(crate) skipped_time: SkippedTime,
     pub(crate) subscribed: BTreeSet<CollectionId>,
     /// The tables whose log is or recently was down, with the since that their subscribers keep.
@@ -133,6 +137,9 @@ impl State {
             while let Some((timestamp, _)) = log.advances.pop_front_if(|(timestamp, _)| *timestamp <= *through) {
                 log.compacted_through = timestamp;
             }
+        }
+        if command.planned_results_version.is_some() {
+            self.planned_results_version.clone_from(&command.planned_results_version);
         }
         if let Some(subscribed) = &command.subscribed {
             self.subscribed.clone_from(subscribed);
@@ -223,38 +230,4 @@ impl State {
         }
         CutHistory::Cuts { advances, through: self.last_cut, metadata_version: self.metadata.version, position }
     }
-
-    pub(crate) fn encode(&self) -> anyhow::Result<Vec<u8>> {
-        Ok(encode_snapshot(rmp_serde::to_vec_named(self)?, &self.logs)?)
-    }
-
-    pub(crate) fn decode(snapshot: &[u8]) -> anyhow::Result<Self> {
-        let (named, logs) = decode_snapshot(snapshot)?;
-        let mut state = Self { logs, ..decode_named(&named)? };
-        for (view, nodes) in decode_named::<Format1State>(&named)?.metadata.placements {
-            Arc::make_mut(&mut state.metadata).apply_change(&MetadataChange::SetPlacement(view, nodes), 0)?;
-        }
-        Ok(state)
-    }
-}
-
-/// The part of a snapshot of format 1 that [`State`] has in another form.
-#[derive(Deserialize)]
-struct Format1State {
-    metadata: Format1Metadata,
-}
-
-#[derive(Deserialize)]
-struct Format1Metadata {
-    #[serde(default)]
-    placements: BTreeMap<CollectionId, Vec<NodeId>>,
-}
-
-/// Decodes MessagePack with named fields, which tolerates added fields and reordered variants.
-pub(crate) fn decode_named<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
-    let (value, errors) = tidemark_catalog::decode_with_definitions(bytes)?;
-    for error in errors {
-        tracing::error!("{}; statements that use it fail", error.message);
-    }
-    Ok(value)
 }

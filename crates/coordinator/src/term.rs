@@ -22,6 +22,8 @@ use crate::leader::Leader;
 use crate::metadata_draft::ChangeRequest;
 use crate::stage_planning::{PlanRequest, list_ddl_requests};
 use crate::state::{Command, RequestStatus};
+use crate::stored::encode_command;
+use crate::upgrade::Upgrade;
 
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// DDL waits this long for the stages of its views, which usually take a millisecond. Later ones are a second generation.
@@ -146,25 +148,18 @@ impl LeaderTerm {
         }
     }
 
-    /// Puts the upgrade of the catalog into the first cut, so that no node of this build registers before it.
-    async fn submit_catalog_upgrade(&self) -> anyhow::Result<()> {
-        let catalog = self.coordinator.state.read().metadata.catalog.clone();
-        let list_operations = self.coordinator.list_upgrade_operations;
-        let mut operations = tidemark_runtime::task::spawn_blocking(move || list_operations(&catalog)).await?;
-        operations.extend(self.coordinator.state.read().plan_history_upgrade());
-        if !operations.is_empty() {
-            tracing::info!(operation_count = operations.len(), "upgrading the stored catalog");
-            let request = ChangeRequest::ExecuteDdl(operations);
-            // The first cut can be any time after the last, and the request ends with this term.
-            let created_at = self.coordinator.state.read().last_cut;
-            let request_id = RequestId { nonce: rand::random(), created_at, deadline: Timestamp::MAX };
-            self.update_leader(|leader, now_ms| leader.submit_request(request_id, request, now_ms));
-        }
+    async fn plan_upgrade(&self) -> anyhow::Result<()> {
+        let state = self.coordinator.state.read().clone();
+        let (list_operations, plan_stages) =
+            (self.coordinator.list_upgrade_operations, self.coordinator.planner.plan_stages);
+        let planning = move || Upgrade::plan_changes(&state, list_operations, plan_stages);
+        let upgrade = tidemark_runtime::task::spawn_blocking(planning).await??;
+        self.leader.lock().upgrade = upgrade;
         Ok(())
     }
 
     async fn commit_cuts(&self) -> anyhow::Result<()> {
-        self.submit_catalog_upgrade().await?;
+        self.plan_upgrade().await?;
         let coordinator = &self.coordinator;
         let mut is_first_cut = true;
         loop {
@@ -177,7 +172,7 @@ impl LeaderTerm {
             }
             let (wall_clock_ms, now_ms) = (coordinator.read_wall_clock_ms(), coordinator.get_now_ms());
             let command = self.build_command(wall_clock_ms, now_ms)?;
-            let is_applied = coordinator.machine.propose(self.term, rmp_serde::to_vec_named(&command)?.into()).await?;
+            let is_applied = coordinator.machine.propose(self.term, encode_command(&command)?.into()).await?;
             anyhow::ensure!(is_applied, "another command preceded the cut at {}", command.cut.timestamp);
             metrics::counter!("tidemark_cuts_total").increment(1);
             let mut is_deposed = false;

@@ -20,6 +20,7 @@ mod lag;
 mod logs;
 mod monitoring;
 mod node;
+mod passwords;
 mod runtime;
 mod status;
 mod terminal;
@@ -63,6 +64,8 @@ enum Command {
     Backup(backup::BackupOptions),
     /// Load a backup into a running, empty deployment.
     Restore(backup::RestoreOptions),
+    /// Make passwords valid again that an upgrade has suspended, because an earlier release can have removed them.
+    ConfirmPasswords(passwords::ConfirmOptions),
     /// Run the freight workload against a running deployment.
     #[command(subcommand)]
     Bench(Box<bench::BenchCommand>),
@@ -89,6 +92,7 @@ pub fn run_command(arguments: impl IntoIterator<Item = std::ffi::OsString>) -> a
         Command::ResetWitnesses(target) => run_async(witnesses::reset_witnesses(target)),
         Command::Backup(options) => run_async(backup::create_backup(options)),
         Command::Restore(options) => run_async(backup::restore_backup(options)),
+        Command::ConfirmPasswords(options) => run_async(passwords::confirm_passwords(options)),
         Command::Certificates(options) => certificates::create_certificates(&options),
     }
 }

@@ -94,6 +94,11 @@ impl Lineage {
         first_cut.filter(|_| self.results_version.is_some()).unwrap_or(Timestamp::MAX)
     }
 
+    /// Returns the results version of the last epoch's build, unless that build recorded none.
+    pub fn get_results_version(&self) -> Option<&str> {
+        self.results_version.as_deref()
+    }
+
     /// Records the results `version` of the build whose epoch is about to start with `first_cut`.
     pub fn record_results_version(&mut self, version: Option<String>, first_cut: Timestamp) {
         if version != self.results_version && !self.epochs.is_empty() {

@@ -14,7 +14,7 @@
 mod format_2;
 mod tombstones;
 
-use tidemark_repr::{Row, Timestamp, planted};
+use tidemark_repr::{Timestamp, planted};
 
 pub(crate) use self::format_2::ChangeTimes;
 pub use self::tombstones::build_unreadable_error;
@@ -240,10 +240,7 @@ impl Catalog {
             if later_count > 0
                 && let Ok(Item { kind: ItemKind::Table(table), .. }) = self.modify_item(item.id)
             {
-                table.columns.truncate(table.columns.len() - later_count);
-                table.defaults.truncate(table.columns.len());
-                table.column_timestamps.truncate(added_times.len() - later_count);
-                table.padding = Row::pack(table.padding.iter().take(table.padding.count_columns() - later_count));
+                table.truncate_columns(table.columns.len() - later_count);
             }
         }
     }

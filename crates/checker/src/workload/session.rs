@@ -10,8 +10,8 @@ use tokio::task::JoinSet;
 
 use super::Recorder;
 use super::connection::{Connection, Failure, ReadScope};
-use super::outcome_check::UnknownCommit;
 use super::migrator::MigrationSeries;
+use super::outcome_check::UnknownCommit;
 use super::reader::UNDEFINED_TABLE;
 use super::subscriber::ResumePoint;
 use crate::gaps::Probe;

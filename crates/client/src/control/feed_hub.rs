@@ -7,10 +7,11 @@ use parking_lot::Mutex;
 use tidemark_catalog::count_message_bytes;
 use tidemark_catalog::metadata::{Metadata, MetadataUpdate};
 use tidemark_protocol::control::{FeedEvent, FeedMessage, FeedRequest};
+use tidemark_protocol::feed_frame::{FeedFrame, SNAPSHOT_CHUNK_BYTES};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Frame, Network, Sender, Service};
 
-/// A subscriber with more unsent bytes than this and one copy of the metadata is disconnected. It resynchronizes when it returns.
+/// A subscriber with more unsent bytes than this and its largest message is disconnected. It resynchronizes when it returns.
 const MAX_BACKLOG_BYTES: usize = 128 << 20;
 /// A subscriber that misses more metadata updates gets a snapshot.
 const MAX_RETAINED_UPDATES: usize = 256;
@@ -18,9 +19,8 @@ const MAX_RETAINED_UPDATES: usize = 256;
 const MAX_RETAINED_UPDATE_BYTES: usize = 32 << 20;
 
 struct Subscriber {
-    sender: Sender<FeedMessage>,
-    /// The most bytes that were queued at once to synchronize it. It would need them again after a disconnection.
-    synchronization_bytes: usize,
+    sender: Sender<FeedFrame>,
+    max_message_bytes: usize,
 }
 
 #[derive(Default)]
@@ -44,17 +44,23 @@ impl HubState {
         }
     }
 
-    /// Sends the updates after `version` if they are all retained, and else a snapshot.
-    fn send_missing_metadata(&self, sender: &Sender<FeedMessage>, version: u64) {
-        let Some(snapshot @ FeedMessage { event: FeedEvent::Snapshot(metadata), .. }) = &self.snapshot else { return };
-        let missing = self.updates.iter().map(|(update, _)| update).filter(|update| update.version > version);
-        if missing.clone().count() as u64 >= metadata.version.saturating_sub(version) {
-            for update in missing {
-                sender.send(&FeedMessage { event: FeedEvent::Update(update.clone()), ..*snapshot }).ok();
+    /// Subscribes `sender`, whose metadata has `version`, if all later updates are retained. Otherwise it returns the
+    /// snapshot to send first.
+    fn add_subscriber(&mut self, id: u64, sender: &Sender<FeedFrame>, version: u64) -> Option<FeedMessage> {
+        let send_message = |message| drop(sender.send(&FeedFrame::Message(message)));
+        self.lineage.iter().cloned().for_each(send_message);
+        if let Some(snapshot @ FeedMessage { event: FeedEvent::Snapshot(metadata), .. }) = &self.snapshot {
+            let missing = self.updates.iter().map(|(update, _)| update).filter(|update| update.version > version);
+            if (missing.clone().count() as u64) < metadata.version.saturating_sub(version) {
+                self.subscribers.remove(&id);
+                return Some(snapshot.clone());
             }
-        } else {
-            sender.send(snapshot).ok();
+            missing
+                .for_each(|update| send_message(FeedMessage { event: FeedEvent::Update(update.clone()), ..*snapshot }));
         }
+        self.compaction.iter().chain(&self.summary).cloned().for_each(send_message);
+        self.subscribers.insert(id, Subscriber { sender: sender.clone(), max_message_bytes: 0 });
+        None
     }
 }
 
@@ -68,6 +74,8 @@ impl FeedHub {
         let mut state = self.0.lock();
         state.snapshot = Some(FeedMessage { event: FeedEvent::Snapshot(metadata.clone()), ..*message });
         match &message.event {
+            // A relay's subscribers notice the gap at the next cut, and then request the snapshot.
+            FeedEvent::Snapshot(_) => return,
             FeedEvent::Update(update) => state.retain_update(update),
             FeedEvent::Lineage(_) => state.lineage = Some(message.clone()),
             FeedEvent::Compaction(_) => state.compaction = Some(message.clone()),
@@ -77,16 +85,13 @@ impl FeedHub {
         if state.subscribers.is_empty() {
             return;
         }
-        let frame = Frame::encode(message).expect("every feed message has an encoding");
+        let frame = Frame::encode(&FeedFrame::Message(message.clone())).expect("every feed message has an encoding");
         let subscriber_count = state.subscribers.len() as u64;
         metrics::counter!("tidemark_feed_messages_sent_total").increment(subscriber_count);
         metrics::counter!("tidemark_feed_bytes_sent_total").increment(subscriber_count * frame.get_byte_count() as u64);
-        for Subscriber { sender, synchronization_bytes } in state.subscribers.values_mut() {
-            // A relay forwards the snapshots that it receives.
-            *synchronization_bytes = frame.get_byte_count().max(*synchronization_bytes);
-            if sender.send_frame(&frame).is_ok()
-                && sender.get_queued_bytes() > MAX_BACKLOG_BYTES + *synchronization_bytes
-            {
+        for Subscriber { sender, max_message_bytes } in state.subscribers.values_mut() {
+            *max_message_bytes = frame.get_byte_count().max(*max_message_bytes);
+            if sender.send_frame(&frame).is_ok() && sender.get_queued_bytes() > MAX_BACKLOG_BYTES + *max_message_bytes {
                 sender.close();
             }
         }
@@ -111,14 +116,16 @@ impl FeedHub {
     async fn serve_connection(
         self,
         id: u64,
-        (sender, mut receiver): Connection<FeedMessage, FeedRequest>,
+        (sender, mut receiver): Connection<FeedFrame, FeedRequest>,
         handle_reports: impl Fn(FeedRequest),
     ) {
         let received_count = metrics::counter!("tidemark_feed_messages_received_total");
         while let Ok(request) = receiver.receive().await {
             received_count.increment(1);
             match request {
-                FeedRequest::Subscribe { metadata_version } => self.add_subscriber(id, &sender, metadata_version),
+                FeedRequest::Subscribe { metadata_version } => {
+                    self.synchronize_subscriber(id, &sender, metadata_version).await
+                }
                 FeedRequest::Unsubscribe => drop(self.0.lock().subscribers.remove(&id)),
                 FeedRequest::Reports(_) | FeedRequest::Witness(_) => handle_reports(request),
             }
@@ -126,28 +133,64 @@ impl FeedHub {
         self.0.lock().subscribers.remove(&id);
     }
 
-    fn add_subscriber(&self, id: u64, sender: &Sender<FeedMessage>, metadata_version: u64) {
-        let mut state = self.0.lock();
-        if let Some(lineage) = &state.lineage {
-            sender.send(lineage).ok();
+    /// Sends snapshots at the pace of the connection and without the lock, until the retained updates continue one.
+    async fn synchronize_subscriber(&self, id: u64, sender: &Sender<FeedFrame>, mut version: u64) {
+        loop {
+            let Some(snapshot) = self.0.lock().add_subscriber(id, sender, version) else { return };
+            for frame in FeedFrame::split_message(&snapshot) {
+                sender.wait_for_capacity(SNAPSHOT_CHUNK_BYTES).await;
+                if sender.send(&frame).is_err() {
+                    return;
+                }
+            }
+            let FeedEvent::Snapshot(metadata) = snapshot.event else { unreachable!("the message is a snapshot") };
+            version = metadata.version;
         }
-        state.send_missing_metadata(sender, metadata_version);
-        for message in state.compaction.iter().chain(&state.summary) {
-            sender.send(message).ok();
-        }
-        state
-            .subscribers
-            .insert(id, Subscriber { sender: sender.clone(), synchronization_bytes: sender.get_queued_bytes() });
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tidemark_catalog::CatalogOp;
     use tidemark_catalog::metadata::MetadataChange;
-    use tidemark_repr::NodeId;
+    use tidemark_catalog::{CatalogOp, Index, Item, ItemKind, QualifiedName};
+    use tidemark_repr::{CollectionId, NodeId};
+    use tidemark_runtime::NetworkConfig;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_catalog_above_the_limit_of_a_frame_arrives_in_chunks() {
+        const ITEM_COUNT: usize = 33;
+        let mut metadata = Metadata { version: 1, ..Metadata::default() };
+        let build_item = |index: usize| Item {
+            id: CollectionId(index as u32),
+            id_offset: 0,
+            inherited_ordinal: None,
+            name: QualifiedName { schema: "public".into(), item: index.to_string() },
+            created_at: 0,
+            retention_start: 0,
+            owner: String::new(),
+            grants: Default::default(),
+            // Zeroed pages take no memory while they are only read.
+            create_sql: String::from_utf8(vec![0; 32 << 20]).unwrap(),
+            dependencies: Default::default(),
+            kind: ItemKind::Index(Index { on: CollectionId(0), columns: Vec::new() }),
+        };
+        Arc::make_mut(&mut metadata.catalog).insert_items((0..ITEM_COUNT).map(build_item).map(Arc::new).collect());
+        let (hub, event) = (FeedHub::default(), FeedEvent::Published(Default::default()));
+        hub.broadcast(&FeedMessage { term: 1, leader: NodeId(0), sequence: 1, event }, &Arc::new(metadata));
+        let network = Network::bind(NetworkConfig::for_loopback("node", "test")).await.unwrap();
+        tokio::spawn(hub.serve(&network, drop));
+        let connection = network.connect::<FeedRequest, FeedFrame>(network.get_address(), Service::Feed);
+        let (sender, mut receiver) = connection.await.unwrap();
+        assert_eq!(sender.get_protocol_version(), tidemark_runtime::PROTOCOL_VERSION);
+        sender.send(&FeedRequest::Subscribe { metadata_version: 0 }).unwrap();
+        let mut item_count = 0;
+        while let FeedFrame::SnapshotItems(items) = receiver.receive().await.unwrap() {
+            item_count += items.len();
+        }
+        assert_eq!(item_count, ITEM_COUNT);
+    }
 
     #[test]
     fn a_subscriber_gets_a_snapshot_instead_of_many_large_updates() {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::control::{FeedMessage, FeedRequest, NodeReport, Report, WitnessReport};
+use tidemark_protocol::feed_frame::{FeedAssembler, FeedFrame};
 use tidemark_repr::{LogId, NodeId};
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, HEARTBEAT_INTERVAL, RETRY_INTERVAL, STATUS_TIMEOUT};
 use tidemark_runtime::{Network, Sender, Service};
@@ -341,7 +342,7 @@ impl FeedLink {
     }
 
     async fn receive_messages(&self, source: Source, address: &str) -> Result<(), tidemark_runtime::RpcError> {
-        let (sender, mut receiver) = self.network.connect::<FeedRequest, FeedMessage>(address, Service::Feed).await?;
+        let (sender, mut receiver) = self.network.connect::<FeedRequest, FeedFrame>(address, Service::Feed).await?;
         {
             let mut state = self.state.lock();
             if source == Source::Relay || state.relay_heard_at.is_none() {
@@ -350,8 +351,9 @@ impl FeedLink {
             state.senders.insert(source, sender.clone());
         }
         let mut snapshot_requested_at: Option<Instant> = None;
+        let mut assembler = FeedAssembler::default();
         loop {
-            let message = receiver.receive().await?;
+            let Some(message) = assembler.push_frame(receiver.receive().await?) else { continue };
             if self.feed.apply_message(&message).is_err()
                 && snapshot_requested_at.is_none_or(|time| time.elapsed() > BACKGROUND_INTERVAL)
             {

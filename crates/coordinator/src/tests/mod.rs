@@ -23,7 +23,8 @@ use tidemark_timeline::{Cut, CutHistory, FrontierException, FrontierReport, LogH
 
 use crate::leader::Leader;
 use crate::metadata_draft::ChangeRequest;
-use crate::state::{Command, RequestStatus, State, decode_named};
+use crate::state::{Command, RequestStatus, State};
+use crate::stored::{decode_command, encode_command};
 
 #[derive(Parser)]
 struct Options {
@@ -93,7 +94,7 @@ impl Harness {
             self.leader.record_plan(request.compute_result(plan_stages), self.now_ms);
         }
         let command = self.leader.build_command(&self.state, 1_000_000 + self.now_ms, self.now_ms);
-        let decoded: Command = decode_named(&rmp_serde::to_vec_named(&command).unwrap()).unwrap();
+        let decoded: Command = decode_command(&encode_command(&command).unwrap()).unwrap();
         assert!(self.state.apply_command(&decoded).unwrap());
         self.leader.record_commit(command, &self.state, self.now_ms);
         decoded.cut

@@ -79,6 +79,7 @@ impl Security {
     pub fn find_verifier(&self, catalog: &Catalog, user: &str) -> Option<Verifier> {
         let role = catalog.get_role(user);
         let verifier = match role.and_then(|role| role.password_verifier.as_deref()) {
+            Some(_) if role.is_some_and(|role| role.is_password_suspended) => None,
             Some(text) => Verifier::parse(text),
             None if !self.requires_tls && self.superuser_verifier.is_none() => return None,
             None if role.is_some_and(|role| role.is_password_removed) => None,

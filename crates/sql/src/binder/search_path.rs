@@ -18,7 +18,11 @@ pub(super) fn list_candidate_paths(catalog: &Catalog, item: &Item, view: &Materi
     // A constant that the text lacks can name a schema that has been dropped since.
     for literal in PlanFeatures::new(&view.plan).list_literals() {
         match literal.get_datum(0) {
-            Datum::Text(name) if !strings.contains(name) => paths.extend([vec![name.to_owned()]]),
+            Datum::Text(name) if !strings.contains(name) => {
+                // It can also be a whole path as text.
+                let names = name.trim_matches(['{', '}']).split(',').map(str::to_owned).collect();
+                paths.extend([vec![name.to_owned()], names]);
+            }
             Datum::Array(elements) => paths.extend(convert_to_path(elements.iter().map(Some))),
             _ => {}
         }
@@ -26,11 +30,13 @@ pub(super) fn list_candidate_paths(catalog: &Catalog, item: &Item, view: &Materi
     paths.extend(list_array_paths(&view.plan));
     let schemas = catalog.list_schemas().map(|(name, _)| name).chain(SYSTEM_SCHEMAS);
     let schemas = std::iter::once(item.name.schema.as_str()).chain(schemas);
-    schemas.map(|name| vec![name.to_owned()]).chain(paths).chain([Vec::new()]).collect()
+    let paths = schemas.map(|name| vec![name.to_owned()]).chain(paths).chain([Vec::new()]);
+    // If the stored plan determines only the start of a path that matters as a whole, a longer one gives another plan.
+    paths.flat_map(|path| [path.clone(), [path, vec!["tidemark".to_owned()]].concat()]).collect()
 }
 
 /// Lists the arrays of strings that `plan` builds, as the result of `current_schemas` is.
-pub(super) fn list_array_paths(plan: &RelationExpr) -> BTreeSet<Vec<String>> {
+fn list_array_paths(plan: &RelationExpr) -> BTreeSet<Vec<String>> {
     let mut paths = BTreeSet::new();
     plan.visit(&mut |operator| {
         for scalar in operator.list_scalars() {

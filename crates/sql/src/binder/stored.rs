@@ -17,7 +17,10 @@ use super::catalog_reader::{CatalogReader, Relation};
 use super::scope::{Scope, ScopeColumn, ScopeRelation, build_undefined_column_error};
 use crate::BindContext;
 use crate::ast::{Alias, Expr, ObjectName, Query};
-use crate::definition::{find_literal_time_zone, has_local_time, list_distant_zones, select_nearest_zone};
+use crate::definition::{
+    check_input_names, depends_on_zone, find_literal_time_zone, has_local_time, list_candidate_zones,
+    list_distant_zones, list_nearest, select_unambiguous,
+};
 use crate::logical::ColumnId;
 use crate::parser::{ReferencedNames, parse_expression, parse_query, parse_query_with_legacy_keys};
 use crate::system::SystemRelation;
@@ -27,10 +30,9 @@ use crate::system::SystemRelation;
 pub(super) struct StoredState {
     /// The zone of literals, if it is not the session's.
     pub literal_zone: Option<TimeZone>,
-    /// Whether the text is that of an existing view, whose owner's privileges were checked with the view.
+    /// Whether the text is that of an existing view, whose owner's privileges were checked with the view. In it, a
+    /// correlated `WITH` query over a volatile view or `VALUES` may have several references, as in earlier releases.
     pub is_existing_view: bool,
-    /// Whether a correlated `WITH` query over a volatile view or `VALUES` may have several references, as in earlier releases.
-    pub has_legacy_with_rule: bool,
     /// The system relations that the text reads.
     pub system_relations: BTreeSet<ObjectName>,
     /// The plain views that have been bound for this statement.
@@ -119,7 +121,6 @@ impl Binder<'_> {
     ) -> SqlResult<T> {
         let mut nested = Binder::new(self.catalog.create_nested(context, &environment.inputs), context, "");
         nested.stored.literal_zone = Some(environment.time_zone);
-        nested.stored.has_legacy_with_rule = self.stored.has_legacy_with_rule;
         nested.stored.views = std::mem::take(&mut self.stored.views);
         nested.stored.derived_name_columns = std::mem::take(&mut self.stored.derived_name_columns);
         let result = action(&mut nested);
@@ -212,14 +213,21 @@ impl Binder<'_> {
     pub(super) fn rebind_view_query(&mut self, item: &Item) -> SqlResult<View> {
         let (text, mut environment) = (self.catalog.find_view_source(item))
             .ok_or_else(|| SqlError::internal(format!("{} is not a view", item.name)))?;
-        if let ItemKind::View(View { environment: None, plan, .. }) = &item.kind
-            && plan.find_time_zone().is_none()
-        {
-            let zone = self.search_literal_zone(text, environment.time_zone, plan, |binder, context| {
-                let environment = ViewEnvironment { time_zone: context.time_zone, inputs: environment.inputs.clone() };
-                Ok(binder.bind_stored_query(item, text, context, &environment)?.plan)
-            });
-            environment.to_mut().time_zone = zone;
+        if let ItemKind::View(View { environment: None, plan, .. }) = &item.kind {
+            let names = BTreeSet::from_iter(environment.inputs.iter().map(|input| &input.name.item));
+            if names.len() < environment.inputs.len() {
+                check_input_names(self.catalog.read_all(), item, &environment)
+                    .map_err(|error| add_view_name(error, item))?;
+            }
+            if plan.find_time_zone().is_none() && has_local_time(&ReferencedNames::scan(text).strings) {
+                let zone = self.find_literal_zone(environment.time_zone, plan, |session_zone, time_zone| {
+                    let environment = ViewEnvironment { time_zone, inputs: environment.inputs.clone() };
+                    self.bind_in_session_zone(session_zone, |binder, context| {
+                        Ok(binder.bind_stored_query(item, text, context, &environment)?.plan)
+                    })
+                });
+                environment.to_mut().time_zone = zone.map_err(|error| add_view_name(error, item))?;
+            }
         }
         self.bind_stored_query(item, text, self.context, &environment)
     }
@@ -242,8 +250,7 @@ impl Binder<'_> {
                 }
             })
         });
-        let mut view =
-            result.map_err(|error| error.with_detail(format!("The error is in the query of {}.", item.name)))?;
+        let mut view = result.map_err(|error| add_view_name(error, item))?;
         // Otherwise a reader's expression could fail on a row that the view hides, and so reveal it.
         if matches!(&item.kind, ItemKind::View(view) if view.is_security_barrier)
             || !item.is_collection() && self.catalog.has_hidden_tables(item)
@@ -262,7 +269,6 @@ impl Binder<'_> {
     ) -> SqlResult<View> {
         self.bind_nested(context, environment, |binder| {
             binder.stored.is_existing_view = true;
-            binder.stored.has_legacy_with_rule = true;
             let mut bound = binder.bind_typed_query(query)?;
             let types: Vec<_> = item.get_columns().iter().map(|column| column.scalar_type).collect();
             if bound.columns.len() != types.len() {
@@ -298,12 +304,21 @@ impl Binder<'_> {
 
     fn rebind_expression(&mut self, stored: &mut StoredExpr, bind_syntax: impl BindSyntax) -> SqlResult<()> {
         let (syntax, mut literal_zone) = (parse_expression(&stored.sql)?, find_literal_time_zone(stored));
-        if stored.time_zone.is_none() && stored.expression.find_time_zone().is_none() {
+        if stored.time_zone.is_none()
+            && stored.expression.find_time_zone().is_none()
+            && has_local_time(&ReferencedNames::scan(&stored.sql).strings)
+        {
+            // Format 1 has only the folded constants. If they leave the zone open, they stay in effect.
             let to_plan = |expression| RelationExpr::new_unit().map(vec![expression]);
-            let plan = to_plan(stored.expression.clone());
-            literal_zone = self.search_literal_zone(&stored.sql, literal_zone, &plan, |binder, context| {
-                Ok(to_plan(binder.bind_in_zones(&syntax, context, context.time_zone, &bind_syntax).0?))
-            });
+            let bind_plan = |session_zone, zone| {
+                self.bind_in_session_zone(session_zone, |binder, context| {
+                    Ok(to_plan(binder.bind_in_zones(&syntax, context, zone, &bind_syntax).0?))
+                })
+            };
+            let Ok(zone) = self.find_literal_zone(literal_zone, &to_plan(stored.expression.clone()), bind_plan) else {
+                return Ok(());
+            };
+            literal_zone = zone;
         }
         match self.bind_in_zones(&syntax, self.context, literal_zone, &bind_syntax) {
             // A table has no dependencies, so only the bound expression knows which relation a `regclass` literal was.
@@ -351,25 +366,34 @@ impl Binder<'_> {
         (result, names_relation)
     }
 
-    /// Returns the zone of the literals in `text`, a definition of format 1 whose `stored` plan has only folded constants.
+    /// Returns the zone of the literals of a definition of format 1, whose `stored` plan has only folded constants.
+    /// `bind_plan` takes the zones of a session and of the literals.
     ///
-    /// It is one in which `bind_plan` gives those constants. They can fit several zones, as the date of a local time fits all.
-    /// The session's is tried first, so that it gets the stored constants whenever it can have created the definition.
-    fn search_literal_zone(
-        &mut self,
-        text: &str,
+    /// The constants can fit several zones, as the date of a local time fits all. It fails with 0A000 unless those
+    /// zones give this session one plan.
+    fn find_literal_zone(
+        &self,
         likely_zone: TimeZone,
         stored: &RelationExpr,
-        bind_plan: impl Fn(&mut Binder<'_>, &BindContext) -> SqlResult<RelationExpr>,
-    ) -> TimeZone {
-        if !has_local_time(&ReferencedNames::scan(text).strings) {
-            return likely_zone;
+        bind_plan: impl Fn(TimeZone, TimeZone) -> SqlResult<RelationExpr>,
+    ) -> SqlResult<TimeZone> {
+        let bind_for_session = |zone: &TimeZone| bind_plan(self.context.time_zone, *zone);
+        if !depends_on_zone(bind_for_session) {
+            return Ok(likely_zone);
         }
-        let bind_in_zone = |time_zone| {
-            let context = BindContext { time_zone, ..self.context.clone() };
-            bind_plan(&mut Binder::new(self.catalog.create_nested(&context, &[]), &context, ""), &context)
-        };
-        select_nearest_zone([self.context.time_zone, likely_zone], stored, bind_in_zone).unwrap_or(likely_zone)
+        let candidates = list_candidate_zones([self.context.time_zone, likely_zone]);
+        let zones = list_nearest(stored, candidates, |zone| bind_plan(*zone, *zone));
+        Ok(select_unambiguous(zones, bind_for_session, "time zone")?.unwrap_or(likely_zone))
+    }
+
+    /// Runs `bind_plan` in a binder whose session has `time_zone`.
+    fn bind_in_session_zone(
+        &self,
+        time_zone: TimeZone,
+        bind_plan: impl FnOnce(&mut Binder<'_>, &BindContext) -> SqlResult<RelationExpr>,
+    ) -> SqlResult<RelationExpr> {
+        let context = BindContext { time_zone, ..self.context.clone() };
+        bind_plan(&mut Binder::new(self.catalog.create_nested(&context, &[]), &context, ""), &context)
     }
 }
 
@@ -385,8 +409,12 @@ pub(crate) fn bind_in_environment(
     Ok(binder.bind_stored_query(view, text, &context, environment)?.plan)
 }
 
+fn add_view_name(error: SqlError, view: &Item) -> SqlError {
+    error.with_detail(format!("The error is in the query of {}.", view.name))
+}
+
 /// Returns whether `error` refuses the form of a query, unlike an exceeded limit or a cancellation.
-pub(super) fn is_invalid_query_error(error: &SqlError) -> bool {
+fn is_invalid_query_error(error: &SqlError) -> bool {
     error.state.0.starts_with(b"42") || error.state == SqlState::FEATURE_NOT_SUPPORTED
 }
 

@@ -12,40 +12,15 @@ use super::order::convert_to_positions;
 use super::query::{BoundQuery, find_key_indexes};
 use super::scope::{list_ids, rename_columns};
 use super::statement::to_result_columns;
-use super::stored::is_invalid_query_error;
 use super::table::check_columns;
-use super::upgrade::matches_search_path;
 use crate::BindContext;
 use crate::ast::{Alias, CreateView, ObjectName, ViewOptions};
 use crate::logical::gate::gate_maintained_subqueries;
 use crate::logical::ties::remove_temporal_tie_breakers;
 use crate::optimizer::optimize;
-use crate::parser::parse_query_with_legacy_keys;
 
 impl Binder<'_> {
     pub(super) fn bind_create_view(&mut self, definition: &CreateView) -> SqlResult<Changes> {
-        match self.bind_view_definition(definition) {
-            Err(error) if is_invalid_query_error(&error) => self.bind_repeated_definition(definition).ok_or(error),
-            result => result,
-        }
-    }
-
-    /// Binds `definition` by the rules of earlier releases, if it repeats that of an existing view and keeps that view.
-    fn bind_repeated_definition(&mut self, definition: &CreateView) -> Option<Changes> {
-        let name = self.resolve_new_name(&definition.name).ok()?;
-        let (text, ..) = self.catalog.read_all().find_item(&name.schema, &name.item)?.get_view_parts()?;
-        if text != definition.query_sql {
-            return None;
-        }
-        let query = *parse_query_with_legacy_keys(text).ok()?;
-        self.stored.has_legacy_with_rule = true;
-        let changes = self.bind_view_definition(&CreateView { query, ..definition.clone() }).ok()?;
-        let defines_view =
-            |operation: &CatalogOp| matches!(operation, CatalogOp::CreateItem { .. } | CatalogOp::ReplaceView { .. });
-        (!changes.operations.iter().any(defines_view)).then_some(changes)
-    }
-
-    fn bind_view_definition(&mut self, definition: &CreateView) -> SqlResult<Changes> {
         let name = self.resolve_new_name(&definition.name)?;
         let options = &definition.options;
         let time_zone = options.time_zone.unwrap_or(self.context.time_zone);
@@ -155,32 +130,23 @@ impl Binder<'_> {
         else {
             return Ok(false);
         };
-        let mut stored_plan = stored_plan.clone();
-        // The barriers of earlier releases give the same rows.
-        stored_plan.visit_mut(&mut |operator| {
-            if let RelationExpr::Barrier { is_leakproof, .. } = operator {
-                *is_leakproof = true;
-            }
-        });
-        if stored_plan == new.plan {
-            return Ok(true);
-        }
-        // The second binding would fold the identifier that the schema has now, not the one in the stored plan.
-        if definition.is_materialized && self.stored.has_schema_oid {
+        // Repeating its statement repairs a view of format 1 whose meaning is ambiguous.
+        if matches!(existing.kind, ItemKind::View(View { environment: None, .. }))
+            && Binder::new(self.catalog.create_nested(context, &[]), context, "").rebind_view_query(existing).is_err()
+        {
             return Ok(false);
         }
-        // Likewise it would fold the search path of this session.
-        if definition.is_materialized && self.reads_search_path {
-            let search_path = self.list_search_path().map(str::to_owned).collect();
-            if !matches_search_path(self.catalog.read_all(), existing, &environment, search_path) {
-                return Ok(false);
-            }
+        if *stored_plan == new.plan {
+            return Ok(true);
+        }
+        // The second binding would fold this session's search path and the schemas' present identifiers.
+        if definition.is_materialized && (self.stored.has_schema_oid || self.reads_search_path) {
+            return Ok(false);
         }
         // A plain view has only its literals in the zone of its creation.
         let time_zone = if definition.is_materialized { environment.time_zone } else { context.time_zone };
         let context = BindContext { time_zone, ..context.clone() };
         let mut binder = Binder::new(self.catalog.create_nested(&context, &[]), &context, "");
-        binder.stored.has_legacy_with_rule = self.stored.has_legacy_with_rule;
         let (mut old, _) = binder.bind_view_query(definition, &context, &environment)?;
         old.plan.reset_unused_time_zones(binder.stored.has_instant_field);
         new.plan.reset_unused_time_zones(self.stored.has_instant_field);

@@ -74,7 +74,7 @@ impl Binder<'_> {
                     frame_count: self.frames.len(),
                     // Earlier releases did not look into views and `VALUES`, and their definitions must stay valid.
                     is_volatile: node.has_scalar(ScalarExpr::is_volatile)
-                        || (!self.stored.has_legacy_with_rule && node.is_volatile()),
+                        || (!self.stored.is_existing_view && node.is_volatile()),
                     first_plans: None,
                 }
             } else {
@@ -243,7 +243,7 @@ impl Binder<'_> {
                     *plan = RelationExpr::LocalGet { id: *id, arity: plan.get_arity() };
                 }
                 // A stored definition must stay valid.
-                _ if self.stored.has_legacy_with_rule => {}
+                _ if self.stored.is_existing_view => {}
                 _ => return Err(build_second_reference_error(name)),
             }
         }

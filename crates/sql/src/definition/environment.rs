@@ -1,13 +1,13 @@
 //! Recovers the environment of a definition that was stored without one, from its text and its plan.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use tidemark_catalog::{Catalog, Item, QualifiedName, StoredExpr, ViewEnvironment, ViewInput};
+use tidemark_catalog::{Catalog, Item, QualifiedName, StoredExpr, ViewEnvironment, ViewInput, find_input_arities};
 use tidemark_expr::{RelationExpr, ScalarExpr};
 use tidemark_repr::{Arena, Datum, ScalarType, SqlResult, TimeZone, parse_text};
 
-use super::PlanFeatures;
+use super::{list_nearest, select_unambiguous};
 use crate::ast::ObjectName;
 use crate::binder::bind_in_environment;
 use crate::parser::ReferencedNames;
@@ -25,17 +25,11 @@ pub(crate) fn find_view_source<'a>(catalog: &Catalog, item: &'a Item) -> Option<
 }
 
 fn recover_environment(catalog: &Catalog, view: &Item, text: &str, plan: &RelationExpr) -> ViewEnvironment {
-    let (mut arities, mut system_names, mut scalars) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+    let (arities, mut system_names, mut scalars) = (find_input_arities(plan), BTreeSet::new(), Vec::new());
     plan.visit(&mut |operator| {
         scalars.extend(operator.list_scalars());
-        match operator {
-            RelationExpr::Get { collection, arity, .. } => {
-                // An inlined plain view can be older than an added column. The view's own reference is the newest.
-                let max_arity = arities.entry(*collection).or_insert(0);
-                *max_arity = (*arity).max(*max_arity);
-            }
-            RelationExpr::System { name, .. } => drop(system_names.insert(name.as_str())),
-            _ => {}
+        if let RelationExpr::System { name, .. } = operator {
+            system_names.insert(name.as_str());
         }
     });
     let read_ids: BTreeSet<_> = catalog.list_read_inputs(view).into_iter().map(|item| item.id).collect();
@@ -60,40 +54,42 @@ fn recover_environment(catalog: &Catalog, view: &Item, text: &str, plan: &Relati
     // Of several relations with one name, all but one must appear with their schema.
     inputs.sort_by_key(|input| (referenced.names.contains(&ObjectName::from(&input.name)), !input.is_read));
     let time_zone = plan.find_time_zone().unwrap_or_else(|| search_time_zone(&referenced.strings, &scalars));
-    resolve_ambiguous_names(catalog, view, plan, &referenced, ViewEnvironment { time_zone, inputs })
+    let environment = ViewEnvironment { time_zone, inputs };
+    list_input_orders(catalog, view, &environment).into_iter().next().unwrap_or(environment)
+}
+
+/// Fails with 0A000 unless the stored plan of `view` determines what each name in its recovered `environment` means.
+pub(crate) fn check_input_names(catalog: &Catalog, view: &Item, environment: &ViewEnvironment) -> SqlResult<()> {
+    let bind_plan = |candidate: &_| bind_in_environment(catalog, view, candidate);
+    select_unambiguous(list_input_orders(catalog, view, environment), bind_plan, "search path").map(drop)
 }
 
 /// If all inputs of one name appear with their schema, the text does not say which of them the unqualified name is.
-/// Moves the one to the front with which the text gives the nearest plan to the `stored` one.
-fn resolve_ambiguous_names(
-    catalog: &Catalog,
-    view: &Item,
-    stored: &RelationExpr,
-    referenced: &ReferencedNames,
-    mut environment: ViewEnvironment,
-) -> ViewEnvironment {
-    let names = BTreeSet::from_iter(environment.inputs.iter().map(|input| input.name.item.clone()));
-    for name in names {
-        let inputs = &environment.inputs;
+/// Lists the orders of the inputs that give the nearest plan to the stored one, or none if there is no such name.
+fn list_input_orders(catalog: &Catalog, view: &Item, environment: &ViewEnvironment) -> Vec<ViewEnvironment> {
+    let (text, stored, _) = view.get_view_parts().expect("the item is a view");
+    let (referenced, inputs) = (ReferencedNames::scan(text).names, &environment.inputs);
+    let mut orders: Vec<ViewEnvironment> = Vec::new();
+    for name in BTreeSet::from_iter(inputs.iter().map(|input| input.name.item.clone())) {
         let indexes = Vec::from_iter((0..inputs.len()).filter(|index| inputs[*index].name.item == name));
-        let is_qualified = |index: &usize| referenced.names.contains(&ObjectName::from(&inputs[*index].name));
+        let is_qualified = |index: &usize| referenced.contains(&ObjectName::from(&inputs[*index].name));
         if indexes.len() < 2
             || !indexes.iter().all(is_qualified)
-            || !referenced.names.contains(&ObjectName { schema: None, name })
+            || !referenced.contains(&ObjectName { schema: None, name })
         {
             continue;
         }
-        let candidates = indexes.iter().filter_map(|index| {
-            let mut candidate = environment.clone();
+        // Varying only the first order keeps their number linear in that of the inputs.
+        let base = orders.first().unwrap_or(environment).clone();
+        let candidates = indexes.iter().map(|index| {
+            let mut candidate = base.clone();
             candidate.inputs.swap(indexes[0], *index);
-            let plan = bind_in_environment(catalog, view, &candidate).ok()?;
-            Some((PlanFeatures::new(stored).measure_distance(&plan), candidate))
+            candidate
         });
-        if let Some((_, nearest)) = candidates.min_by_key(|(distance, _)| *distance) {
-            environment = nearest;
-        }
+        let candidates = candidates.chain(orders.into_iter().skip(1));
+        orders = list_nearest(stored, candidates, |candidate| bind_in_environment(catalog, view, candidate));
     }
-    environment
+    orders
 }
 
 /// Returns the zone of the literals in the text of `stored`.
@@ -113,28 +109,19 @@ pub(crate) fn list_distant_zones() -> [TimeZone; 2] {
     [-12, 14].map(|hours| TimeZone::from_offset(hours * 3600))
 }
 
-/// Lists the zones in which a definition can have been created, the simplest first.
-fn list_candidate_zones() -> impl Iterator<Item = TimeZone> {
-    // Every offset in use today is a multiple of 15 minutes, of less than 16 hours.
-    let fixed_zones = (-63..=63).map(|quarter_hours| TimeZone::from_offset(quarter_hours * 900));
-    std::iter::once(TimeZone::UTC).chain(fixed_zones).chain(TimeZone::list_named())
+/// Returns whether `bind_plan` differs between zones that give an instant other dates, hours and minutes.
+pub(crate) fn depends_on_zone(bind_plan: impl Fn(&TimeZone) -> SqlResult<RelationExpr>) -> bool {
+    let plan = bind_plan(&TimeZone::from_offset(5 * 3600 + 45 * 60));
+    list_distant_zones().iter().any(|zone| bind_plan(zone) != plan)
 }
 
-/// Returns the first zone in which `bind_plan` gives the most of the constants of `stored`, unless it fails in all.
-pub(crate) fn select_nearest_zone(
+/// Lists the zones in which a definition can have been created: `preferred_zones`, and then the simplest first.
+pub(crate) fn list_candidate_zones(
     preferred_zones: impl IntoIterator<Item = TimeZone>,
-    stored: &RelationExpr,
-    bind_plan: impl Fn(TimeZone) -> SqlResult<RelationExpr>,
-) -> Option<TimeZone> {
-    let (features, mut nearest_zone, mut min_missing_count) = (PlanFeatures::new(stored), None, usize::MAX);
-    for zone in preferred_zones.into_iter().chain(list_candidate_zones()) {
-        match bind_plan(zone).map(|plan| features.count_missing_from(&PlanFeatures::new(&plan))) {
-            Ok(0) => return Some(zone),
-            Ok(count) if count < min_missing_count => (nearest_zone, min_missing_count) = (Some(zone), count),
-            _ => {}
-        }
-    }
-    nearest_zone
+) -> impl Iterator<Item = TimeZone> {
+    // Every offset in use today is a multiple of 15 minutes, of less than 16 hours.
+    let fixed_zones = (-63..=63).map(|quarter_hours| TimeZone::from_offset(quarter_hours * 900));
+    preferred_zones.into_iter().chain([TimeZone::UTC]).chain(fixed_zones).chain(TimeZone::list_named())
 }
 
 /// Returns the first zone in which `strings` give the most of the constants that they were folded to in `scalars`.
@@ -146,7 +133,7 @@ fn search_time_zone(strings: &BTreeSet<String>, scalars: &[&ScalarExpr]) -> Time
     let constants = BTreeSet::from_iter(constants);
     let max_match_count = parse_instants(strings, TimeZone::UTC).len().min(constants.len());
     let (mut best_zone, mut best_match_count) = (TimeZone::UTC, 0);
-    for zone in list_candidate_zones() {
+    for zone in list_candidate_zones([]) {
         if best_match_count == max_match_count {
             break;
         }

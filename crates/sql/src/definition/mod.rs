@@ -5,7 +5,8 @@ mod format;
 mod plan_features;
 
 pub(crate) use environment::{
-    find_literal_time_zone, find_view_source, has_local_time, list_distant_zones, select_nearest_zone,
+    check_input_names, depends_on_zone, find_literal_time_zone, find_view_source, has_local_time, list_candidate_zones,
+    list_distant_zones,
 };
 pub(crate) use format::format_definition;
-pub(crate) use plan_features::PlanFeatures;
+pub(crate) use plan_features::{PlanFeatures, list_nearest, select_unambiguous};

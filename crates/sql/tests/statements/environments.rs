@@ -91,9 +91,9 @@ fn an_upgrade_gives_a_materialized_view_the_plan_of_its_query() {
     (view.plan, view.environment) = (select.relation, None);
     session.catalog.apply_all(&ddl.operations, 1).unwrap();
 
-    session.catalog.apply_all(&list_upgrade_operations(&session.catalog), 2).unwrap();
+    session.catalog.apply_all(&list_upgrade_operations(&session.catalog, true), 2).unwrap();
     assert_eq!(session.catalog.find_item("public", "v").unwrap().kind, expected);
-    assert_eq!(list_upgrade_operations(&session.catalog), []);
+    assert_eq!(list_upgrade_operations(&session.catalog, true), []);
 }
 
 #[test]
@@ -108,4 +108,18 @@ fn the_zone_of_a_folded_constant_is_recovered() {
             .map(|has_environment| bind_later(&definition, "America/New_York", has_environment, statement));
         assert_eq!(recovered, expected, "{definition}");
     }
+}
+
+#[test]
+fn a_view_fails_where_the_zones_that_fit_its_constants_give_different_rows() {
+    let mut session = Session::new();
+    let definition = "CREATE VIEW v AS SELECT '2025-03-01 02:00'::timestamptz::date";
+    let Plan::Ddl(mut ddl) = session.bind_statement(definition).plan else { panic!("{definition} is not DDL") };
+    let CatalogOp::CreateItem { kind, .. } = &mut ddl.operations[0] else { panic!("{definition} creates no item") };
+    let ItemKind::View(view) = &mut **kind else { panic!("{definition} creates no view") };
+    view.environment = None;
+    session.catalog.apply_all(&ddl.operations, 1).unwrap();
+    session.assert_error("TABLE v", "0A000", "time zone");
+    session.execute(&definition.replace("CREATE", "CREATE OR REPLACE")).unwrap();
+    assert!(matches!(session.bind_statement("TABLE v").plan, Plan::Select(_)));
 }

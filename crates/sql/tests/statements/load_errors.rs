@@ -17,8 +17,8 @@ pub fn replace_text(catalog: &Catalog, old_text: &str, new_text: &str) -> Catalo
 }
 
 pub fn upgrade_catalog(mut catalog: Catalog) -> Catalog {
-    catalog.apply_all(&list_upgrade_operations(&catalog), 5000).unwrap();
-    assert_eq!(list_upgrade_operations(&catalog), []);
+    catalog.apply_all(&list_upgrade_operations(&catalog, true), 5000).unwrap();
+    assert_eq!(list_upgrade_operations(&catalog, true), []);
     catalog
 }
 

@@ -12,6 +12,7 @@ mod plans;
 mod postponed_subqueries;
 mod privileges;
 mod read_sets;
+mod replanning;
 mod search_paths;
 mod stored_guards;
 mod stored_views;

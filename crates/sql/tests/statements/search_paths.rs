@@ -1,6 +1,6 @@
 //! A materialized view of an earlier release keeps its creator's search path and zone wherever its plan determines them.
 
-use tidemark_catalog::{CatalogOp, MaterializedView, has_load_error};
+use tidemark_catalog::{CatalogOp, MaterializedView, has_load_error, is_failing_plan};
 use tidemark_expr::RelationExpr;
 use tidemark_repr::TimeZone;
 use tidemark_sql::Plan;
@@ -46,6 +46,18 @@ fn an_upgrade_keeps_the_search_path_of_a_materialized_view() {
 }
 
 #[test]
+fn a_view_fails_if_its_plan_does_not_determine_the_search_path() {
+    for has_environment in [false, true] {
+        let mut session = Session::new();
+        store_view(&mut session, "name, md5(current_schema())", has_environment);
+        session.execute("DROP SCHEMA west").unwrap();
+        session.catalog = upgrade_catalog(session.catalog);
+        let plan = &session.get_item("v").as_materialized_view().unwrap().plan;
+        assert!(is_failing_plan(plan) && format!("{plan:?}").contains("search path"), "{plan:?}");
+    }
+}
+
+#[test]
 fn a_lost_call_returns_only_if_the_remaining_plan_determines_the_search_path() {
     for (expressions, is_determined) in [
         ("upper(name), current_schema()::text", true),
@@ -84,6 +96,7 @@ fn the_statement_of_a_stored_view_can_be_repeated_with_its_search_path() {
         let accepted = statement.replace("current_schema()", "name").replace("current_schemas(false)", "name");
         session.execute(&format!("CREATE {accepted}")).unwrap();
         replace_definition(&mut session, expressions, true);
+        session.catalog = upgrade_catalog(session.catalog);
         let (expected, replace) = (session.get_item("v").clone(), format!("CREATE OR REPLACE {statement}"));
         session.execute(&replace).unwrap();
         session.execute(&format!("CREATE {}", statement.replace("VIEW", "VIEW IF NOT EXISTS"))).unwrap();

@@ -87,15 +87,8 @@ fn a_stored_view_reads_a_correlated_volatile_with_query_twice() {
 }
 
 #[test]
-fn only_the_unchanged_statement_of_a_stored_view_has_legacy_keys() {
+fn a_stored_materialized_view_keeps_its_legacy_keys() {
     let mut session = Session::new();
     session.execute("CREATE MATERIALIZED VIEW v AS SELECT note FROM notes GROUP BY ALL(note, shipment)").unwrap();
-    session.catalog = replace_text(&session.catalog, "BY ALL", "BY ROW");
-    let (query, stored) = ("SELECT note FROM notes GROUP BY ROW(note, shipment)", session.get_item("v").clone());
-    for command in ["CREATE OR REPLACE MATERIALIZED VIEW", "CREATE MATERIALIZED VIEW IF NOT EXISTS"] {
-        session.execute(&format!("{command} v AS {query}")).unwrap();
-        assert_eq!(*session.get_item("v"), stored);
-        session.assert_error(&format!("{command} w AS {query}"), "42803", "");
-    }
-    session.assert_error(&format!("CREATE OR REPLACE MATERIALIZED VIEW v (label) AS {query}"), "42803", "");
+    assert_eq!(tidemark_sql::list_upgrade_operations(&replace_text(&session.catalog, "BY ALL", "BY ROW"), true), []);
 }

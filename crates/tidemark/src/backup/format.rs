@@ -18,9 +18,9 @@ use tidemark_runtime::fs::File;
 use super::history::MissingHistory;
 use crate::files;
 
-/// All versions have one layout. Version 2 adds datums and plans, and version 3 plans and fields of the catalog. A reader
-/// ignores unknown fields, so a release that adds one needs a new version.
-const FORMAT_VERSION: u64 = 3;
+/// All versions have one layout. Their catalogs are those of disk format 1, of format 2 before and after a32ec70
+/// extended it, and of format 3.
+const FORMAT_VERSION: u64 = 4;
 const MANIFEST_FILE: &str = "manifest.json";
 /// Holds one record, the catalog.
 pub const CATALOG_FILE: &str = "catalog.bin";
@@ -77,6 +77,9 @@ pub struct Manifest {
     /// The retained history that `--allow-missing-history` has omitted.
     #[serde(default)]
     pub missing_history: Vec<MissingHistory>,
+    /// The results version of the stored plans, from version 4 on.
+    #[serde(default)]
+    pub results_version: Option<String>,
     /// Every other file of the backup, by name.
     pub files: BTreeMap<String, FileSummary>,
 }
@@ -90,6 +93,7 @@ impl Manifest {
             row_count: 0,
             upgrades,
             missing_history: Vec::new(),
+            results_version: Some(tidemark_runtime::format_results_version()),
             files: BTreeMap::new(),
         }
     }

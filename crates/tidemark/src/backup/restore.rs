@@ -60,11 +60,15 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
         println!("The backup {state}: {row_count} rows at timestamp {timestamp}");
         return Ok(());
     }
-    catalog.apply_all(&tidemark_sql::list_upgrade_operations(&catalog), timestamp)?;
+    let has_other_results = manifest.results_version != Some(tidemark_runtime::format_results_version());
+    catalog.apply_all(&tidemark_sql::list_upgrade_operations(&catalog, has_other_results), timestamp)?;
     // The first release that stored the times of DDL wrote version 3, and was also the first to record its upgrade.
     let dated_from =
         if manifest.format_version < 3 { timestamp } else { manifest.upgrades.first().copied().unwrap_or(0) };
     catalog.apply_all(catalog.plan_history_upgrade(dated_from, timestamp).as_slice(), timestamp)?;
+    if manifest.results_version.is_none() && dated_from > 0 {
+        catalog.apply(&CatalogOp::SuspendPasswords, timestamp)?;
+    }
     catalog.record_restored_upgrades(manifest.upgrades.iter().copied());
     let (network, control) = &options.target.connect().await?;
     let start = CatalogOp::Restore { backup_timestamp: timestamp, step: catalog.build_restore_start() };
@@ -74,6 +78,9 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
     let restorer = Restorer { network, control, directory, source: &catalog, manifest: &manifest };
     let restored_at = restorer.run_steps(start).await.context("the restore is incomplete; run this command again")?;
     println!("Restored {row_count} rows of timestamp {timestamp} at timestamp {restored_at}; views are hydrating");
+    for (name, _) in catalog.list_password_confirmations() {
+        println!("The password of {name} is suspended; see `tidemark confirm-passwords --help`");
+    }
     report_clusters_without_workers(control, &catalog);
     Ok(())
 }

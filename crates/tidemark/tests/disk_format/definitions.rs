@@ -1,38 +1,14 @@
 //! Stored definitions that this build cannot load.
 
-use std::fs;
-use std::path::Path;
-
 use crate::common::{TestCluster, query_error, query_rows, wait_until_rows};
 use crate::disk_format::format_1::{TOPOLOGY, extract_archive_directory, extract_directory};
-
-/// Renames a function, also in one query, and a plan node in the format 1 snapshot in `directory`, and updates its checksums.
-fn rename_stored_symbols(directory: &Path) {
-    let path = crate::disk_format::list_files(directory, "snapshot").remove(0);
-    let mut bytes = fs::read(&path).unwrap();
-    let encode_checksum = |bytes: &[u8]| postcard::to_stdvec(&crc32fast::hash(bytes)).unwrap();
-    let old_checksum = encode_checksum(&bytes);
-    for (old_name, new_name) in
-        [("upper(text)", "other(text)"), ("upper(dock)", "other(dock)"), ("Threshold", "OtherNode")]
-    {
-        for offset in 0..bytes.len() {
-            if bytes[offset..].starts_with(old_name.as_bytes()) {
-                bytes[offset..][..new_name.len()].copy_from_slice(new_name.as_bytes());
-            }
-        }
-    }
-    let manifest_path = directory.join("snapshot.manifest");
-    let manifest = fs::read(&manifest_path).unwrap();
-    let body = [manifest[8..].strip_suffix(&old_checksum[..]).unwrap(), &encode_checksum(&bytes)].concat();
-    let prefix = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
-    fs::write(manifest_path, [prefix.as_flattened(), &body].concat()).unwrap();
-    fs::write(path, bytes).unwrap();
-}
 
 #[tokio::test]
 async fn a_view_that_cannot_be_loaded_fails_alone_and_can_be_replaced() {
     let directory = extract_directory("data");
-    rename_stored_symbols(&directory.path().join("coordinator-0/coordinator"));
+    // This renames a function, also in one query, and a plan node.
+    let replacements = [("upper(text)", "other(text)"), ("upper(dock)", "other(dock)"), ("Threshold", "OtherNode")];
+    super::replace_in_snapshot(directory.path(), &replacements, |checksum| postcard::to_stdvec(&checksum).unwrap());
     let cluster = TestCluster::start_in(directory, &TOPOLOGY);
     let client = cluster.connect(0).await;
     for view in ["dock_load", "plan_view_input"] {

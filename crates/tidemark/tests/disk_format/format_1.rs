@@ -83,6 +83,7 @@ async fn check_writes(client: &Client) {
 }
 
 async fn check_roles(cluster: &TestCluster) {
+    assert!(cluster.run_tool(&["confirm-passwords", "--all"]).status.success());
     let dashboard = connect_as(cluster, "dashboard", "fixture").await.unwrap();
     assert_eq!(query_rows(&dashboard, "SELECT count(*) FROM stops, billing.invoices").await, ["4"]);
     assert_eq!(query_error(&dashboard, "TABLE events").await.0, "42501");

@@ -1,14 +1,26 @@
-//! The stored form of a snapshot. [`tidemark_consensus::disk`] has the rules for changing it.
+//! The stored form of commands and snapshots.
+//!
+//! No change of a type in memory can silently change or misread them. `format_3.schema` freezes the name and the type
+//! of every field and variant, and a test compares it with the code. Decoding refuses a later version.
+//!
+//! A new field needs `#[serde(default)]`, with a default that means what older values meant. A name is never reused.
+
+mod format_1;
+#[cfg(test)]
+mod schema;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_consensus::disk::{Stored, StoredPosition, decode_versioned, encode_versioned, is_zero};
+use tidemark_consensus::disk::{
+    Format, StoredPosition, VERSION_PREFIX, decode_versioned, encode_versioned, is_zero, split_version,
+};
 use tidemark_repr::{CollectionId, LogId, Timestamp};
 use tidemark_timeline::{LogAdvance, TransactionId};
 
-use crate::state::LogCuts;
+use crate::state::{Command, LogCuts, State};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,7 +56,7 @@ struct StoredAdvance {
 }
 
 /// Joins the encoded `state` and the cuts of `logs`.
-pub(crate) fn encode_snapshot(state: Vec<u8>, logs: &BTreeMap<LogId, LogCuts>) -> std::io::Result<Vec<u8>> {
+fn encode_snapshot(state: Vec<u8>, logs: &BTreeMap<LogId, LogCuts>) -> std::io::Result<Vec<u8>> {
     let store_advance =
         |(timestamp, LogAdvance { log: _, position, tables, commits, min_catalog_version }): &(Timestamp, _)| {
             StoredAdvance {
@@ -70,7 +82,7 @@ pub(crate) fn encode_snapshot(state: Vec<u8>, logs: &BTreeMap<LogId, LogCuts>) -
 }
 
 /// Returns the arguments of [`encode_snapshot`].
-pub(crate) fn decode_snapshot(snapshot: &[u8]) -> std::io::Result<(Bytes, BTreeMap<LogId, LogCuts>)> {
+fn decode_snapshot(snapshot: &[u8]) -> std::io::Result<(Bytes, BTreeMap<LogId, LogCuts>)> {
     let load_cuts = |StoredLogCuts { log, position, advances, compacted_through }| {
         let load_advance = |StoredAdvance { timestamp, position, tables, commits, min_catalog_version }| {
             let tables = tables.into_iter().map(CollectionId).collect();
@@ -84,35 +96,56 @@ pub(crate) fn decode_snapshot(snapshot: &[u8]) -> std::io::Result<(Bytes, BTreeM
     Ok((state, logs.into_iter().map(load_cuts).collect()))
 }
 
-// Format 1.
+impl State {
+    pub(crate) fn encode(&self) -> anyhow::Result<Vec<u8>> {
+        Ok(encode_snapshot(rmp_serde::to_vec_named(self)?, &self.logs)?)
+    }
 
-impl Stored for StoredSnapshot {
-    type Format1 = (Bytes, Vec<<StoredLogCuts as Stored>::Format1>);
-
-    fn from_format_1((state, logs): Self::Format1) -> Self {
-        Self { state, logs: Stored::from_format_1(logs) }
+    pub(crate) fn decode(snapshot: &[u8]) -> anyhow::Result<Self> {
+        let (named, logs) = decode_snapshot(snapshot)?;
+        let mut state: Self = decode_named(&named)?;
+        state.logs = logs;
+        if split_version(snapshot)?.0 == Format::Version1 {
+            for change in format_1::list_placements(&named)? {
+                Arc::make_mut(&mut state.metadata).apply_change(&change, 0)?;
+            }
+        }
+        Ok(state)
     }
 }
 
-impl Stored for StoredLogCuts {
-    type Format1 = (u32, Option<StoredPosition>, Vec<<StoredAdvance as Stored>::Format1>, u64);
-
-    fn from_format_1((log, position, advances, compacted_through): Self::Format1) -> Self {
-        Self { log, position, advances: Stored::from_format_1(advances), compacted_through }
-    }
+/// Returns the payload of the log entry for `command`.
+pub(crate) fn encode_command(command: &Command) -> anyhow::Result<Vec<u8>> {
+    let mut payload = VERSION_PREFIX.to_vec();
+    rmp_serde::encode::write_named(&mut payload, command)?;
+    Ok(payload)
 }
 
-impl Stored for StoredAdvance {
-    type Format1 = (u64, u32, StoredPosition, Vec<u32>, Vec<(u64, u128)>);
+/// Decodes a command of any format. Those of formats 1 and 2 lack only the version.
+pub(crate) fn decode_command(payload: &[u8]) -> anyhow::Result<Command> {
+    decode_named(split_version(payload)?.1)
+}
 
-    fn from_format_1((timestamp, _log, position, tables, commits): Self::Format1) -> Self {
-        Self { timestamp, position, tables, commits, min_catalog_version: 0 }
+/// Decodes MessagePack with named fields.
+pub(crate) fn decode_named<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
+    let (value, errors) = tidemark_catalog::decode_with_definitions(bytes)?;
+    for error in errors {
+        tracing::error!("{}; statements that use it fail", error.message);
     }
+    Ok(value)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_command_of_a_later_format_is_refused() {
+        let mut payload = encode_command(&Command::default()).unwrap();
+        assert!(decode_command(&payload).is_ok() && decode_command(&payload[VERSION_PREFIX.len()..]).is_ok());
+        payload[1] += 1;
+        assert!(decode_command(&payload).unwrap_err().to_string().contains("format version 4"));
+    }
 
     #[test]
     fn format_1_converts_to_the_golden_bytes_of_format_3() {

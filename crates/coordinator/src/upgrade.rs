@@ -1,0 +1,103 @@
+//! What a leader changes in the metadata of another build, before it handles any request.
+//!
+//! No node can register until the last step has committed, so no worker of this build ever runs a plan of a build with
+//! other results. Only that step records the results version of the plans. After a crash, the next leader therefore
+//! starts again, and every change here can be repeated.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidemark_catalog::metadata::{LayoutChange, Metadata, MetadataChange};
+use tidemark_catalog::{Catalog, CatalogOp, HotKeys, count_message_bytes};
+use tidemark_repr::SqlResult;
+
+use crate::generations::MAX_TOTAL_STAGE_BYTES;
+use crate::metadata_draft::MetadataDraft;
+use crate::stage_planning::{PlanRequest, PlanStages};
+use crate::state::{Command, State};
+
+/// Returns the operations that plan stored views again: all of them if the flag is set, and else those that need it
+/// in any build. The coordinator has no binder.
+pub type ListUpgradeOperations = fn(&Catalog, bool) -> Vec<CatalogOp>;
+
+/// A step ends with the change that takes it to this size in a message, which keeps its command far below a Raft entry's limit.
+const STEP_BYTES: usize = 4 << 20;
+
+/// The changes that remain.
+#[derive(Default)]
+pub(crate) struct Upgrade {
+    changes: VecDeque<MetadataChange>,
+    /// This build's results version, unless the stored plans have it.
+    results_version: Option<String>,
+}
+
+impl Upgrade {
+    /// Plans the upgrade of `state`, which can take seconds.
+    pub(crate) fn plan_changes(
+        state: &State,
+        list_operations: ListUpgradeOperations,
+        plan_stages: PlanStages,
+    ) -> SqlResult<Self> {
+        let results_version = Some(tidemark_runtime::format_results_version())
+            .filter(|version| state.planned_results_version.as_ref() != Some(version));
+        // This must be in the first command, which overwrites the results version of the lineage.
+        let mut operations =
+            Vec::from_iter(may_have_lost_password_removals(state).then_some(CatalogOp::SuspendPasswords));
+        operations.extend(list_operations(&state.metadata.catalog, results_version.is_some()));
+        operations.extend(state.plan_history_upgrade());
+        let mut catalog = Catalog::clone(&state.metadata.catalog);
+        catalog.apply_all(&operations, state.last_cut)?;
+        let mut changes = VecDeque::from_iter(operations.into_iter().map(|op| MetadataChange::Catalog(vec![op])));
+        let suspended_roles = Vec::from_iter(catalog.list_password_confirmations().map(|(name, _)| name));
+        if !suspended_roles.is_empty() {
+            tracing::warn!(?suspended_roles, "passwords are suspended; see `tidemark confirm-passwords --help`");
+        }
+        if results_version.is_some() {
+            changes.extend(replan_stages(&state.metadata, &Arc::new(catalog), plan_stages));
+        }
+        if !changes.is_empty() {
+            tracing::info!(change_count = changes.len(), "upgrading the stored metadata");
+        }
+        Ok(Self { changes, results_version })
+    }
+
+    /// Adds the next step to `draft` and `command`. Returns whether the upgrade is then complete.
+    pub(crate) fn push_step(&mut self, draft: &mut MetadataDraft, command: &mut Command) -> bool {
+        let mut byte_count = 0;
+        while byte_count < STEP_BYTES
+            && let Some(change) = self.changes.pop_front()
+        {
+            byte_count += count_message_bytes(&change);
+            draft.push_changes([change]);
+        }
+        let is_complete = self.changes.is_empty();
+        command.planned_results_version = self.results_version.take_if(|_| is_complete);
+        is_complete
+    }
+}
+
+/// Returns whether the last build did not store `PASSWORD NULL`, or took its passwords unasked from one that did not.
+fn may_have_lost_password_removals(state: &State) -> bool {
+    match state.lineage.get_results_version() {
+        None => state.last_cut > 0,
+        Some(version) => version.starts_with("3/") && !state.lineage.list_upgrades().is_empty(),
+    }
+}
+
+/// Returns the changes that give each split generation of `metadata` the stages of its view in `catalog`.
+fn replan_stages(metadata: &Metadata, catalog: &Arc<Catalog>, plan_stages: PlanStages) -> Vec<MetadataChange> {
+    let (mut changes, mut stage_bytes) = (Vec::new(), 0);
+    for (view, layout) in metadata.layouts.iter() {
+        let Some(item) = catalog.get_item(*view) else { continue };
+        for generation in layout.list_generations().iter().filter(|generation| generation.plan.is_some()) {
+            // Hot keys belong to the routes of the old plan.
+            let request = PlanRequest { catalog: catalog.clone(), item: item.clone(), hot_keys: HotKeys::new() };
+            let plan = request.compute_result(plan_stages).plan;
+            stage_bytes += count_message_bytes(&plan);
+            let plan = plan.filter(|_| stage_bytes <= MAX_TOTAL_STAGE_BYTES);
+            let change = LayoutChange::SetStages { generation: generation.id, plan };
+            changes.push(MetadataChange::ChangeLayout(*view, change));
+        }
+    }
+    changes
+}
