@@ -18,7 +18,7 @@ fn trace_stored_types() -> serde_reflection::Result<Registry> {
     let (mut tracer, mut samples) =
         (Tracer::new(TracerConfig::default().default_string_value("UTC".into())), Samples::new());
     // Only the signature of an existing function decodes.
-    let signature = rmp_serde::to_vec_named(&("upper(text)", [ScalarType::Text], TimeZone::UTC)).unwrap();
+    let signature = rmp_serde::to_vec_named(&("upper(text) -> text", [ScalarType::Text], TimeZone::UTC)).unwrap();
     tracer.trace_value(&mut Samples::new(), &expr::Function::Builtin(rmp_serde::from_slice(&signature).unwrap()))?;
     // A zone wraps a private enum.
     while tracer.trace_type_once::<TimeZone>(&samples).map(|_| tracer.check_incomplete_enum("Rule"))?.is_some() {}

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_client::{ReadSnapshot, WritePermit};
 use tidemark_catalog::{CatalogReadSet, build_concurrent_ddl_error};
+use tidemark_client::{ReadSnapshot, WritePermit};
 use tidemark_protocol::write::CommitRequest;
 use tidemark_query::Transaction;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, planted};

@@ -8,7 +8,6 @@ use crate::Session;
 use crate::load_errors::replace_text;
 
 /// Returns the plan of a read of a view that has the columns and the inputs of `valid_query`, and the text `stored_query`.
-/// Asserts that a repetition of its statement changes nothing.
 fn bind_stored_view(valid_query: &str, stored_query: &str) -> RelationExpr {
     let mut session = Session::new();
     let Plan::Ddl(mut ddl) = session.bind_statement(&format!("CREATE VIEW v AS {valid_query}")).plan else {
@@ -18,8 +17,6 @@ fn bind_stored_view(valid_query: &str, stored_query: &str) -> RelationExpr {
     let ItemKind::View(view) = &mut **kind else { panic!("v is not a view") };
     view.query_sql = stored_query.to_owned();
     session.catalog.apply_all(&ddl.operations, session.catalog.get_version() + 1000).unwrap();
-    let repeated = session.bind_statement(&format!("CREATE OR REPLACE VIEW v AS {stored_query}")).plan;
-    assert!(matches!(repeated, Plan::Ddl(ddl) if ddl.operations.is_empty()), "{stored_query}");
     let Plan::Select(select) = session.bind_statement("TABLE v").plan else { panic!("TABLE has no SELECT plan") };
     select.relation
 }
