@@ -42,6 +42,11 @@ a32ec70 raised the session floor to the statement's newest definition before it 
 timestamp comes first, and the floor rises only if the statement has no meaning there. A transaction with its own rows or DDL still gets 72000 or 40001,
 because those belong to the current catalog.
 
+## Checking it
+
+The checker's `Migrator` session commits random DDL with rows and reads earlier states. Its first version failed 1 of 26 seeds without an error from the server:
+that seed multiplied its pause by 200, to a mean of 22 s, and every session must succeed once in 20 s. The pause is no longer scaled.
+
 ## Not built
 
 - A subscription across a replaced view ends. Emitting the difference belongs to replacing views in place.

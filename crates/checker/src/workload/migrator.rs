@@ -4,7 +4,6 @@
 //! matches no state of the model.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -21,6 +20,8 @@ const RELATION_NAMES: [&str; 2] = ["first_relation", "second_relation"];
 const SCHEMA_COUNT: usize = 2;
 /// After this many migrations the session starts again in new schemas.
 const MAX_MIGRATION_COUNT: usize = 30;
+/// A lighter workload does not scale this pause, which would then exceed the interval in which a session must succeed.
+const MAX_PAUSE_MS: u64 = 600;
 const READS_PER_MIGRATION: usize = 3;
 
 /// The index of a schema in the search path, and a name in it.
@@ -175,8 +176,7 @@ impl Session {
         }
         self.record_success();
         self.switch_frontend_randomly();
-        let pause = Duration::from_millis(self.random.random_range(20..200));
-        self.pause_between_operations(pause).await;
+        self.pause_randomly(MAX_PAUSE_MS).await;
         Ok(())
     }
 
