@@ -66,7 +66,7 @@ check_known_issues() {
 
 # Whole clusters in the simulator. Every tenth seed runs twice, and must have the same trace.
 run_simulator() {
-    cargo test --locked --target-dir target/planted --package tidemark-runtime --features simulation --lib simulation
+    cargo test --quiet --locked --target-dir target/planted --package tidemark-runtime --features simulation --lib simulation
     cargo simulate suite --seed-count 300 --require-coverage
 }
 
@@ -76,7 +76,7 @@ detect_simulated_bugs() {
 
 # The simulator covers every planted bug. One on real processes shows that the ordinary binary lacks them.
 detect_planted_bug() {
-    chrt --idle 0 cargo build --locked --target-dir target/planted --features planted-bugs
+    nice cargo build --quiet --locked --target-dir target/planted --features planted-bugs
     target/debug/tidemark-checker planted --binary "$BINARY" --planted-binary target/planted/debug/tidemark --bug skipped-validation
 }
 

@@ -35,8 +35,6 @@ class Issue:
     # A regular expression for the output that shows the bug.
     reason: str = ""
     arguments: list[str] = field(default_factory=list)
-    # Whether the bug depends on a race or on the speed of the machine, so that a run may miss it or its set-up.
-    may_pass: bool = False
     # Whether the script mounts file systems, for which it gets namespaces of its own.
     has_mounts: bool = False
 
@@ -57,8 +55,6 @@ def check_issue(issue: Issue, binary_path: Path) -> bool:
         output = log_file.read()
     if status == 1 and re.search(issue.reason, output):
         is_expected, outcome = True, "fails as expected"
-    elif status in (0, 2) and issue.may_pass:
-        is_expected, outcome = True, "did not show in this run" if status == 0 else "could not be set up in this run"
     elif status == 0:
         is_expected, outcome = False, "PASSES; if it is fixed, remove it from issues.toml and run docs/generate.py"
     else:
