@@ -8,7 +8,8 @@ use tidemark_repr::ScalarType;
 use super::scalar::is_constant;
 
 /// Returns whether `expression` passes a value that depends on the row to a function with a variable-width argument. Calls
-/// that end with their shorter operand, such as comparisons and prefix tests, do not count: indexes need them.
+/// that end with their shorter operand, such as comparisons and prefix tests, do not count if that operand can be a constant:
+/// indexes need them. Two values of the row may both be long, and a comparison does not state their type.
 pub(super) fn has_variable_width_call(expression: &ScalarExpr) -> bool {
     expression.contains(|node| match node {
         ScalarExpr::Call { function, arguments } => is_variable_width_call(function, arguments) && !is_constant(node),
@@ -23,12 +24,22 @@ fn is_variable_width_call(function: &Function, arguments: &[ScalarExpr]) -> bool
         }
         (Function::Builtin(builtin), [_, pattern]) if is_prefix_test(builtin.get_name(), pattern) => false,
         (Function::Builtin(builtin), _) => !builtin.list_argument_types().into_iter().all(is_fixed_width),
-        (Function::Any(operator) | Function::All(operator), [_, array]) => {
-            let is_list = is_constant(array) || matches!(array, ScalarExpr::Call { function: Function::MakeArray, .. });
+        (
+            Function::Compare(_) | Function::IsNotDistinct | Function::NullIf | Function::Greatest | Function::Least,
+            _,
+        ) => arguments.iter().filter(|argument| reads_row(argument)).count() > 1,
+        (Function::Any(operator) | Function::All(operator), [subject, array]) => {
+            let is_list = is_constant(array)
+                || matches!(array, ScalarExpr::Call { function: Function::MakeArray, .. })
+                    && !(reads_row(subject) && reads_row(array));
             !(is_list && matches!(**operator, Function::Compare(_)))
         }
         _ => false,
     }
+}
+
+fn reads_row(expression: &ScalarExpr) -> bool {
+    expression.contains(|node| matches!(node, ScalarExpr::Column(_)))
 }
 
 /// Returns whether the function `name` reads no more characters of its first argument than `pattern` has.

@@ -182,20 +182,28 @@ async fn a_conflict_does_not_distinguish_a_hidden_key_from_an_absent_one() {
 #[tokio::test]
 async fn only_calls_on_fixed_width_values_and_comparisons_pass_a_barrier() {
     let (_cluster, superuser, customer) = start_cluster().await;
-    define_view(&superuser, &DEFINITIONS[1].replace("memo", "memo, memo ILIKE '%x%' AS is_marked")).await;
-    for (predicate, expected) in [
+    let cases = [
         ("memo ILIKE '%xy%'", false),
         ("memo LIKE 'x%y'", false),
         ("length(memo) = 3", false),
         ("is_marked", false),
+        ("CASE WHEN amount = 700 THEN memo ILIKE '%xy%' END", false),
+        ("coalesce(memo, 'x') < memo", false),
+        ("greatest(memo, memo, 'x') = 'y'", false),
+        ("nullif(coalesce(memo, 'x'), memo) = 'y'", false),
+        ("coalesce(memo, 'x') NOT IN (memo, 'y')", false),
         ("memo = 'x'", true),
         ("memo IN ('x', 'y')", true),
         ("memo LIKE 'x%'", true),
         ("amount::bigint > 3", true),
-    ] {
-        let plan = query_rows(&customer, &format!("EXPLAIN SELECT id FROM own WHERE {predicate}")).await;
-        let is_pushed = plan.iter().any(|line| line.contains("public.invoices") && line.contains("filter"));
-        assert_eq!(is_pushed, expected, "{predicate}: {plan:#?}");
+    ];
+    for definition in &DEFINITIONS[..3] {
+        define_view(&superuser, &definition.replacen("memo", "memo, memo ILIKE '%x%' AS is_marked", 1)).await;
+        for (predicate, expected) in cases {
+            let plan = query_rows(&customer, &format!("EXPLAIN SELECT id FROM own WHERE {predicate}")).await;
+            let is_pushed = plan.iter().any(|line| line.contains("public.invoices") && line.contains("filter"));
+            assert_eq!(is_pushed, expected, "{predicate} over {definition}: {plan:#?}");
+        }
     }
 }
 
