@@ -28,7 +28,8 @@ impl PartitionHost {
         self.state.history.write_error_interval(id, interval).await
     }
 
-    /// Gives the partition `id` the errors that the reachable replicas of `input` have stored at `times`.
+    /// Gives the partition `id` the errors that the reachable replicas and archives of `input` have stored at `times`.
+    /// If `input` is its own view, those are the errors of the earlier stages.
     pub async fn inherit_error_intervals(
         &self,
         id: PartitionId,
@@ -36,14 +37,23 @@ impl PartitionHost {
         times: Range<Timestamp>,
     ) -> std::io::Result<()> {
         let (host, metadata) = (&self.state, self.state.cluster.get_metadata());
-        for partition in
-            Vec::from_iter(metadata.list_partitions(input).filter(|input| metadata.get_log(*input).is_none()))
-        {
-            for &node in metadata.get_replicas(partition) {
-                let source = HistorySource::new(node, partition);
-                let result = host.history.copy_error_intervals(&host.history_client, source, id, times.clone()).await;
-                result.or_else(|error| error.downcast::<std::io::Error>().map_or(Ok(()), Err))?;
+        let partitions = match metadata.get_generation(id).filter(|_| input == id.collection) {
+            Some(generation) => {
+                let partitions = generation.list_partitions(input).map(|(partition, _)| partition);
+                Vec::from_iter(partitions.take_while(|partition| partition.stage != id.stage))
             }
+            None => metadata.list_partitions(input).filter(|input| metadata.get_log(*input).is_none()).collect(),
+        };
+        let mut sources = Vec::new();
+        for partition in partitions {
+            sources.extend(metadata.get_replicas(partition).iter().map(|node| HistorySource::new(*node, partition)));
+            if let Some(archive) = metadata.find_archive(partition) {
+                sources.extend(metadata.list_archivers(archive).map(|node| HistorySource::new(node, archive)));
+            }
+        }
+        for source in sources {
+            let result = host.history.copy_error_intervals(&host.history_client, source, id, times.clone()).await;
+            result.or_else(|error| error.downcast::<std::io::Error>().map_or(Ok(()), Err))?;
         }
         Ok(())
     }

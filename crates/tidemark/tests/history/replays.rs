@@ -55,20 +55,25 @@ async fn the_output_of_a_replay_does_not_count_toward_the_memory_limit() {
 
 #[tokio::test]
 async fn exactly_the_times_above_the_memory_limit_are_archived_as_an_error() {
-    check_error_intervals("").await;
+    check_error_intervals("", "").await;
+}
+
+#[tokio::test]
+async fn the_errors_of_an_earlier_stage_are_archived() {
+    check_error_intervals(", PARTITIONS = 2", "").await;
 }
 
 #[tokio::test]
 async fn a_short_recovery_of_a_temporal_filter_over_an_aggregate_is_archived() {
-    check_error_intervals("HAVING mz_now() > count(*)").await;
+    check_error_intervals("", "HAVING mz_now() > count(*)").await;
 }
 
-/// Replays two failures of a view whose query ends with `clause`, and of a view that reads it.
-async fn check_error_intervals(clause: &str) {
+/// Replays two failures of a view that has further `options` and ends with `clause`, and of a view that reads it.
+async fn check_error_intervals(options: &str, clause: &str) {
     let (mut cluster, client) =
         start_cluster(1, &[LOOKBACK_FLAG, "--set=compute.view-memory-limit-bytes=2000000"]).await;
-    let schema = "CREATE TABLE notes (id int PRIMARY KEY, body text);
-        CREATE MATERIALIZED VIEW bodies WITH (RETAIN HISTORY FOR '1h') AS SELECT count(DISTINCT body) FROM notes";
+    let schema = format!("CREATE TABLE notes (id int PRIMARY KEY, body text);
+        CREATE MATERIALIZED VIEW bodies WITH (RETAIN HISTORY FOR '1h'{options}) AS SELECT count(DISTINCT body) FROM notes");
     let reader = "CREATE MATERIALIZED VIEW doubled WITH (RETAIN HISTORY FOR '1h') AS SELECT 2 * count FROM bodies";
     query_rows(&client, &format!("{schema} {clause}; {reader}")).await;
     query_rows(&client, "SELECT * FROM doubled").await;
@@ -78,7 +83,7 @@ async fn check_error_intervals(clause: &str) {
         let timestamp = commit_statement(&client, &format!("INSERT INTO notes VALUES ({id}, '{id}')")).await;
         expected.push((timestamp, id));
         if id == 2 || id == 4 {
-            let insertion = "INSERT INTO notes SELECT id, rpad(id::text, 2000, 'x') FROM generate_series(10, 2000) id";
+            let insertion = "INSERT INTO notes SELECT id, rpad(id::text, 3000, 'x') FROM generate_series(10, 2000) id";
             failing_times.push(commit_statement(&client, insertion).await);
             // The recovery between the two failures is much shorter than either.
             wait_until_true(&client, &format!("SELECT mz_now() > {} + 1500", failing_times.last().unwrap())).await;
