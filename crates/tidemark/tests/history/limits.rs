@@ -73,7 +73,9 @@ async fn a_full_archive_refuses_the_writes_to_its_inputs_until_its_retention_is_
     .await;
     let error = error.as_db_error().unwrap();
     assert!(error.code().code() == "53100" && error.hint().unwrap().contains("shorten RETAIN HISTORY"), "{error:?}");
-    assert_eq!(query_rows(&client, "SELECT is_full, gap_count FROM tidemark.archives").await, ["t|0"]);
+    // Only a snapshot, of 400 kB, may exceed the quota.
+    let archives = "SELECT is_full, gap_count, file_bytes < 12500000 FROM tidemark.archives";
+    assert_eq!(query_rows(&client, archives).await, ["t|0|t"]);
     query_rows(&client, "INSERT INTO drafts VALUES (1)").await;
     reads.results.dedup_by_key(|(_, results)| results.clone());
     reads.assert_retained(&client).await;

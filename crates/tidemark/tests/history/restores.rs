@@ -20,10 +20,11 @@ async fn restored_history_is_kept_with_the_quota_of_its_source() {
     // Each restore adds a copy of the rows to the archive, so the quota is reached.
     let flags = ["--set=ingest.history-quota-bytes=9000000"];
     let (mut source, mut reads) = start_with_archived_table(&flags).await;
-    for _ in 0..2 {
+    for restore_count in 1..=2 {
         let (target, client) = start_cluster(1, &flags).await;
         crate::common::restore_backup(&source, &target);
-        wait_for_metric(&target, "ingest-0", "tidemark_history_file_bytes", |byte_count| byte_count > 8e6).await;
+        let is_expected = |byte_count| (8e6..f64::from(restore_count + 1) * 4e6 + 1e6).contains(&byte_count);
+        wait_for_metric(&target, "ingest-0", "tidemark_history_file_bytes", is_expected).await;
         reads.record_results(&client).await;
         reads.assert_retained(&client).await;
         source = target;
