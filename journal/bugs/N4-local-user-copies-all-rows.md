@@ -16,6 +16,6 @@ listener on that address, so the destination port must match. A peer without a l
 
 **The HTTP port** gives another user the page only while SQL is open too. `/metrics` has names and counters but no rows. It stays open, because Prometheus usually has its own user.
 
-**What remains.** Other systems than Linux have no check. The dialing side does not check who listens.
+**What remains.** Other systems than Linux have no check. The dialing side is [X21](X21-dialer-trusts-any-listener.md).
 
 **Tests.** `a_node_port_without_certificates_refuses_another_unix_user`, which needs root, and `only_an_open_local_connection_has_an_owner`.

@@ -51,5 +51,5 @@ pub use thread_priority::ThreadPriority;
 pub use transport::{
     Connection, DeferredWrites, Frame, KnownEpochs, Listener, MIN_PROTOCOL_VERSION, Message, Network, NetworkConfig,
     NodeCredentials, PROTOCOL_VERSION, RESULTS_VERSION, Receiver, RpcClient, RpcError, RpcPool, Sender, Service,
-    batch_writes, create_crypto_provider, format_results_version, serve_requests,
+    TrustedUsers, batch_writes, create_crypto_provider, format_results_version, serve_requests,
 };

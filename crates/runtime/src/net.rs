@@ -103,7 +103,19 @@ impl TcpStream {
         match &self.0 {
             #[cfg(target_os = "linux")]
             Backend::System(stream) => {
-                crate::socket_owner::check_socket_owner(stream.peer_addr()?, stream.local_addr()?)
+                crate::socket_owner::check_dialer_owner(stream.peer_addr()?, stream.local_addr()?)
+            }
+            #[cfg(any(feature = "simulation", not(target_os = "linux")))]
+            _ => Ok(()),
+        }
+    }
+
+    /// Like [`Self::check_peer_user`], for a connection that this process has dialed. Root also accepts `_trusted`.
+    pub(crate) fn check_listener_user(&self, _trusted: crate::TrustedUsers) -> anyhow::Result<()> {
+        match &self.0 {
+            #[cfg(target_os = "linux")]
+            Backend::System(stream) => {
+                crate::socket_owner::check_listener_owner(stream.peer_addr()?, stream.local_addr()?, _trusted)
             }
             #[cfg(any(feature = "simulation", not(target_os = "linux")))]
             _ => Ok(()),

@@ -1,5 +1,6 @@
 //! How nodes and tools find a deployment.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -8,7 +9,9 @@ use tidemark_catalog::metadata::Role;
 use tidemark_client::{ControlClient, ControlConfig, NodeContext};
 use tidemark_protocol::control::Registration;
 use tidemark_protocol::node::Deployment;
-use tidemark_runtime::{DeploymentIdentity, KnownEpochs, Network, NetworkConfig, NodeCredentials, RpcClient, Service};
+use tidemark_runtime::{
+    DeploymentIdentity, KnownEpochs, Network, NetworkConfig, NodeCredentials, RpcClient, Service, TrustedUsers,
+};
 
 use crate::node::{fetch_identity, read_stored_identity, share_epochs};
 
@@ -23,8 +26,14 @@ pub fn get_deployment_path(data_directory: &Path) -> PathBuf {
 }
 
 /// Asks the node at `address` for its deployment.
-pub async fn discover_deployment(address: &str, credentials: Option<NodeCredentials>) -> anyhow::Result<Deployment> {
-    let network = Network::bind(NetworkConfig { credentials, ..NetworkConfig::for_loopback("discovery", "") }).await?;
+pub async fn discover_deployment(
+    address: &str,
+    credentials: Option<NodeCredentials>,
+    trusted_users: TrustedUsers,
+) -> anyhow::Result<Deployment> {
+    let network =
+        Network::bind(NetworkConfig { credentials, trusted_users, ..NetworkConfig::for_loopback("discovery", "") })
+            .await?;
     let client = RpcClient::<(), Deployment>::new(&network, address, Service::Discovery);
     let result = tokio::time::timeout(CONNECT_TIMEOUT, client.call(())).await.context("discovery timed out")?;
     result.with_context(|| format!("no node answered at {address}; {CERTIFICATES_HINT}"))
@@ -42,18 +51,43 @@ pub struct TargetOptions {
     /// The directory that `tidemark certificates` created.
     #[arg(long, env = "TIDEMARK_CERTIFICATES_DIR")]
     certificates_dir: Option<PathBuf>,
+    #[arg(skip)]
+    sends_rows: bool,
 }
 
 impl TargetOptions {
+    /// Returns these options for a tool that sends rows, which `--address` alone must not give to another Unix user.
+    pub fn for_sending_rows(&self) -> Self {
+        Self { sends_rows: true, ..self.clone() }
+    }
+
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "a simulated file has no owner, and no simulated connection checks one"
+    )]
+    fn find_trusted_users(&self) -> TrustedUsers {
+        match self.address {
+            Some(_) if self.sends_rows => TrustedUsers::Own,
+            Some(_) => TrustedUsers::All,
+            None => std::fs::metadata(&self.data_dir)
+                .map_or(TrustedUsers::Own, |metadata| TrustedUsers::Other(metadata.uid())),
+        }
+    }
+
     /// Finds the deployment, and opens a loopback port from which a tool can call its nodes and no others.
     async fn bind_network(&self) -> anyhow::Result<(Network, Deployment, DeploymentIdentity)> {
         let credentials = self.certificates_dir.as_deref().map(NodeCredentials::load).transpose()?;
+        let trusted_users = self.find_trusted_users();
         let deployment = match &self.address {
-            Some(address) => discover_deployment(address, credentials.clone()).await?,
+            Some(address) => discover_deployment(address, credentials.clone(), trusted_users).await?,
             None => crate::files::read_json(&get_deployment_path(&self.data_dir))
                 .context("no deployment found; pass --data-dir or --address")?,
         };
-        let config = NetworkConfig { credentials, ..NetworkConfig::for_loopback("tool", &deployment.deployment_id) };
+        let config = NetworkConfig {
+            credentials,
+            trusted_users,
+            ..NetworkConfig::for_loopback("tool", &deployment.deployment_id)
+        };
         let network = Network::bind(config).await?;
         let addresses = &deployment.coordinator_addresses;
         let identity = wait_for_coordinators(addresses, fetch_identity(&network, addresses)).await?;

@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use handshake::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, RESULTS_VERSION, format_results_version};
-pub use network::{Connection, KnownEpochs, Listener, Network, NetworkConfig};
+pub use network::{Connection, KnownEpochs, Listener, Network, NetworkConfig, TrustedUsers};
 pub use receiver::Receiver;
 pub use request::{RpcClient, RpcPool, serve_requests};
 pub use sender::{DeferredWrites, Frame, Sender, batch_writes};

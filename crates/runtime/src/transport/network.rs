@@ -37,6 +37,20 @@ pub struct NetworkConfig {
     pub deployment_id: String,
     /// Enables mutual TLS.
     pub credentials: Option<NodeCredentials>,
+    /// Whose ports may be dialed without `credentials`.
+    pub trusted_users: TrustedUsers,
+}
+
+/// The Unix users whose ports a process of root dials without TLS. Any other process dials only its own user and root.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum TrustedUsers {
+    /// No further user.
+    #[default]
+    Own,
+    /// Also the user with this id.
+    Other(u32),
+    /// Every local user. Such a process must send no rows.
+    All,
 }
 
 impl NetworkConfig {
@@ -48,6 +62,7 @@ impl NetworkConfig {
             name: name.into(),
             deployment_id: deployment_id.into(),
             credentials: None,
+            trusted_users: TrustedUsers::Own,
         }
     }
 }
@@ -195,7 +210,13 @@ impl Network {
                 let server_name = NodeCredentials::SERVER_NAME.try_into()?;
                 Socket::from_tls(credentials.connector.connect(server_name, stream).await?)
             }
-            None => Socket::from_tcp(stream),
+            None => {
+                stream
+                    .check_listener_user(config.trusted_users)
+                    .context("without --certificates-dir, this process dials only its own Unix user and root; run a command as the nodes' user, or as root with their --data-dir")
+                    .inspect_err(|error| self.0.log_refusal(address, &format!("{error:#}")))?;
+                Socket::from_tcp(stream)
+            }
         };
         socket.write_handshake(&self.0.build_endpoint().encode_hello(service)?).await?;
         match postcard::from_bytes::<Answer>(&socket.read_handshake().await?)? {

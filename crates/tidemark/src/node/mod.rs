@@ -163,6 +163,7 @@ impl BoundNode {
             name: options.name.clone(),
             deployment_id: deployment.deployment_id.clone(),
             credentials,
+            trusted_users: Default::default(),
         })
         .await?;
         let served = deployment.clone();
@@ -292,7 +293,7 @@ async fn find_deployment(options: &NodeOptions, credentials: Option<NodeCredenti
             deployment_id: options.deployment_id.clone(),
             coordinator_addresses: options.coordinators.clone(),
         },
-        Some(address) => match discover_deployment(address, credentials).await {
+        Some(address) => match discover_deployment(address, credentials, Default::default()).await {
             Err(_) if tidemark_runtime::fs::exists(&path) => files::read_json(&path)?,
             result => result.with_context(|| format!("cannot join {address}"))?,
         },

@@ -15,6 +15,7 @@ mod readiness;
 mod reconciler;
 mod security;
 mod signals;
+mod unix_users;
 
 use std::process::Output;
 

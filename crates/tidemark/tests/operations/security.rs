@@ -85,24 +85,3 @@ async fn the_page_on_loopback_is_open_only_while_sql_is() {
     assert_eq!(local_client.fetch_path("/overview.json").await.0, 401);
     assert_eq!(local_client.with_password("postgres", "secret").fetch_path("/overview.json").await.0, 200);
 }
-
-#[cfg(target_os = "linux")]
-#[test]
-fn a_node_port_without_certificates_refuses_another_unix_user() {
-    use std::os::unix::process::CommandExt;
-
-    const OTHER_USER_ID: u32 = 65534;
-    let output_directory = tempfile::tempdir().unwrap();
-    if std::os::unix::fs::chown(&output_directory, Some(OTHER_USER_ID), None).is_err() {
-        return eprintln!("skipped: only root can run a command as another user");
-    }
-    let cluster = TestCluster::start_small();
-    let deployment = std::fs::read(cluster.get_directory().join("deployment.json")).unwrap();
-    let deployment: tidemark_protocol::node::Deployment = serde_json::from_slice(&deployment).unwrap();
-    // The other user may lack access to the directories above the binary.
-    let mut command = Command::new("/proc/self/fd/0");
-    command.stdin(std::fs::File::open(get_binary_path()).unwrap()).uid(OTHER_USER_ID).current_dir(&output_directory);
-    let output =
-        command.args(["backup", "backup", "--address", &deployment.coordinator_addresses[0]]).output().unwrap();
-    expect_failure(output, "accepts only its own Unix user and root: the peer has the user id 65534");
-}

@@ -1,0 +1,18 @@
+# X21: nodes and commands dial the ports of any local user
+
+**Cause.** [N4](N4-local-user-copies-all-rows.md) checked only accepted connections. Another user could listen on a stopped node's port and receive rows.
+
+**Fix.** The dialer checks the owner before it sends anything. A connection has no owner until it is accepted, so the listener's owner stands in for it.
+
+| Option | Why not |
+|---|---|
+| Check after the handshake | A peer that closes at once has no owner, and the hello is already sent. |
+| Poll until the connection is accepted | It delays every dial. |
+| Let root's commands dial only root | `sudo tidemark status` would fail. Only `restore` sends rows, and `--data-dir` names a user. |
+
+A kernel without `sock_diag` for TCP refused every peer, so `tidemark up` could not have started there. A process that does not find its own socket now reads `/proc/net/tcp`.
+A unit test covers that lookup, but no run had such a kernel.
+
+**What remains.** Root's `backup --address` trusts whoever listens, so it could store another user's rows. It sends none.
+
+**Tests.** `neither_a_node_nor_a_restore_dials_the_port_of_another_unix_user`, which needs root, and `both_lookups_find_the_listener_and_then_the_accepted_socket`.
