@@ -100,6 +100,7 @@ fn build_inputs<'a>(
     let is_archive_full = Box::new(move |collection| {
         list_statuses(collection)
             .any(|copies| 2 * copies.iter().filter(|status| status.is_full).count() >= copies.len().max(1))
+            || monitor.has_full_input_log(&state.metadata, collection)
     });
     RetentionInputs {
         graph: &state.metadata,

@@ -161,7 +161,9 @@ impl Leader {
             (_, None) => {}
             (Report::Heartbeat { memory_bytes }, Some(record)) => record.memory_bytes = memory_bytes,
             (Report::LogStatus(status), Some(record)) => record.record_log_status(status, self.active_ms),
-            (Report::Archives(archives), Some(record)) => record.archives = archives,
+            (Report::Archives { statuses, is_history_full }, Some(record)) => {
+                (record.archives, record.is_history_full) = (statuses, is_history_full)
+            }
             (Report::CompleteHistories(logs), Some(record)) => record.complete_histories = logs,
             (Report::RemovalFailure(has_failed), Some(record)) => record.has_removal_failed = has_failed,
             (Report::RoundTrips(round_trips_ms), Some(record)) => record.round_trips_ms = round_trips_ms,

@@ -7,7 +7,7 @@ use tidemark_catalog::metadata::{
 };
 use tidemark_protocol::control::LogStatus;
 use tidemark_protocol::history::ArchiveStatus;
-use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
+use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, Timestamp};
 
 use crate::placement::is_up;
 use crate::state::State;
@@ -28,6 +28,8 @@ pub(crate) struct NodeRecord {
     /// Whether this ingest worker fails to delete the directory of an unassigned log.
     pub(crate) has_removal_failed: bool,
     pub(crate) archives: BTreeMap<PartitionId, ArchiveStatus>,
+    /// Whether this ingest worker has no space for further changes that retained history depends on.
+    pub(crate) is_history_full: bool,
     /// The logs whose archives and held changes this ingest worker has copied.
     pub(crate) complete_histories: Vec<LogId>,
     /// The ingest workers that answer this frontend slowly.
@@ -106,6 +108,22 @@ impl NodeMonitor {
     pub(crate) fn list_archive_statuses(&self, metadata: &Metadata, archive: PartitionId) -> Vec<ArchiveStatus> {
         let find_status = |node| self.nodes.get(node)?.archives.get(&archive).copied();
         metadata.get_archive_replicas(archive).iter().map(|node| find_status(node).unwrap_or_default()).collect()
+    }
+
+    /// Returns whether a log of the base tables of `collection` needs a replica for its majority that has no space for further
+    /// retained changes. That replica could soon take no checkpoint, which would stop all tables of the log.
+    pub(crate) fn has_full_input_log(&self, metadata: &Metadata, collection: CollectionId) -> bool {
+        if !self.nodes.values().any(|record| record.is_history_full) {
+            return false;
+        }
+        let is_full =
+            |node| is_up(metadata, node) && self.nodes.get(&node).is_some_and(|record| record.is_history_full);
+        let tables = metadata.catalog.list_base_tables(collection).into_iter();
+        tables.flat_map(|table| metadata.list_partitions(table)).any(|partition| {
+            let replicas = metadata.get_replicas(partition);
+            replicas.iter().copied().any(is_full)
+                && !has_majority(replicas, |node| is_up(metadata, node) && !is_full(node))
+        })
     }
 
     /// Returns whether a majority of the replicas of the log `id`, and each one that is up, has copied its history.

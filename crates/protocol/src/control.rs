@@ -132,7 +132,12 @@ pub enum Report {
     /// A frontend's holds.
     Holds(Vec<Hold>),
     /// An ingest worker's copies of archives.
-    Archives(BTreeMap<PartitionId, ArchiveStatus>),
+    Archives {
+        /// The state of each copy.
+        statuses: BTreeMap<PartitionId, ArchiveStatus>,
+        /// Whether the worker has no space for further changes that retained history depends on.
+        is_history_full: bool,
+    },
     /// The milliseconds in which slow ingest workers answer a frontend; `u32::MAX` for no answer.
     RoundTrips(BTreeMap<NodeId, u32>),
     /// The collections that a frontend looks up on workers.

@@ -78,7 +78,7 @@ pub struct RetentionInputs<'a, Graph> {
     pub stored_subscriptions: &'a BTreeSet<CollectionId>,
     /// Returns, for each partition of a collection, the upper of each copy of its archive, or 0 if that is unknown.
     pub list_archive_uppers: Box<dyn Fn(CollectionId) -> Vec<Vec<Timestamp>> + 'a>,
-    /// Returns whether too few copies of an archive of a collection have space to form a majority.
+    /// Returns whether too few copies of an archive of a collection, or of a log of its base tables, have space to form a majority.
     pub is_archive_full: Box<dyn Fn(CollectionId) -> bool + 'a>,
 }
 

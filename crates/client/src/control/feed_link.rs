@@ -65,7 +65,7 @@ impl ReportKey {
             Report::Sizes(_) => Self::Sizes,
             Report::CompleteHistories(_) => Self::CompleteHistories,
             Report::Holds(_) => Self::Holds,
-            Report::Archives(_) => Self::Archives,
+            Report::Archives { .. } => Self::Archives,
             Report::RoundTrips(_) => Self::RoundTrips,
             Report::RemovalFailure(_) => Self::RemovalFailure,
         }

@@ -12,6 +12,7 @@ use tidemark_repr::{LogId, PartitionId};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, MAINTENANCE_INTERVAL};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use super::archiver::{build_status, follow_archive};
 use super::completeness::Completeness;
@@ -47,7 +48,7 @@ pub(crate) async fn maintain_archives(host: Arc<HostState>, control: ControlClie
         tables: BTreeMap::new(),
         complete_logs: BTreeSet::new(),
     };
-    let mut reported = BTreeMap::new();
+    let (mut reported, mut was_history_full) = (BTreeMap::new(), false);
     loop {
         let (metadata, node) = (host.cluster.get_metadata(), host.cluster.node_id);
         let logs = metadata.logs.iter().filter(|(_, log)| log.replicas.contains(&node) || log.retiring.contains(&node));
@@ -56,9 +57,11 @@ pub(crate) async fn maintain_archives(host: Arc<HostState>, control: ControlClie
         let mut incomplete_logs = supervisor.update_tables(&metadata, &logs, &statuses);
         let incomplete_archives = statuses.iter().filter(|(_, status)| !status.is_complete);
         incomplete_logs.extend(incomplete_archives.map(|(archive, _)| metadata.get_archive_log(*archive)));
-        if statuses != reported {
+        let is_history_full = host.is_history_full();
+        if statuses != reported || is_history_full != was_history_full {
+            was_history_full = is_history_full;
             reported.clone_from(&statuses);
-            control.send_report(Report::Archives(statuses));
+            control.send_report(Report::Archives { statuses, is_history_full });
         }
         let complete_logs = &logs - &incomplete_logs;
         if complete_logs != supervisor.complete_logs {
@@ -67,7 +70,11 @@ pub(crate) async fn maintain_archives(host: Arc<HostState>, control: ControlClie
             control.send_report(Report::CompleteHistories(complete_logs.into_iter().collect()));
         }
         let is_awaited = !incomplete_logs.is_empty();
-        tokio::time::sleep(if is_awaited { MAINTENANCE_INTERVAL } else { BACKGROUND_INTERVAL }).await;
+        let deadline = Instant::now() + if is_awaited { MAINTENANCE_INTERVAL } else { BACKGROUND_INTERVAL };
+        // The leaders of this worker's logs accept retained changes until they learn that it is full.
+        while Instant::now() < deadline && host.is_history_full() == is_history_full {
+            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+        }
     }
 }
 

@@ -176,7 +176,7 @@ fn feed_messages_keep_their_bytes() {
             confirmed_version: Some(5),
         }),
         Report::Holds(holds),
-        Report::Archives([(PARTITION, ARCHIVE)].into()),
+        Report::Archives { statuses: [(PARTITION, ARCHIVE)].into(), is_history_full: true },
         Report::RoundTrips([(NODE, 1)].into()),
         Report::Lookups(
             [(

@@ -81,6 +81,11 @@ fn mount_disk(mount_point: &Path, size_mib: u64) {
     );
 }
 
+fn resize_disk(mount_point: &Path, size_mib: u64) {
+    let options = format!("remount,size={size_mib}m");
+    assert!(Command::new("mount").args(["-o", &options]).arg(mount_point).status().unwrap().success());
+}
+
 fn fill_disk(mount_point: &Path) {
     let mut file = std::fs::File::options().create(true).append(true).open(mount_point.join("filler")).unwrap();
     let error = std::io::copy(&mut std::io::repeat(1), &mut file).unwrap_err();
@@ -205,6 +210,9 @@ async fn check_full_history_disk(retention_ddl: &str, relation: &str, update: &s
         (file_bytes > 30 << 20).then_some(()).ok_or(format!("updates are refused at {file_bytes} bytes"))
     })
     .await;
+    // Retained history, with its snapshots, may take seven eighths of what exceeds the reserve of 8 MiB.
+    let file_bytes = query_integer(&client, "SELECT sum(file_bytes)::int8 FROM tidemark.archives").await;
+    assert!(file_bytes <= 63 << 20, "the archive has {file_bytes} bytes");
     for id in 0..50 {
         query_rows(&client, &format!("INSERT INTO pages VALUES ({id}, repeat('x', 20000))")).await;
     }
@@ -214,9 +222,52 @@ async fn check_full_history_disk(retention_ddl: &str, relation: &str, update: &s
     for (version, timestamp) in (1..).zip(timestamps) {
         assert_eq!(query_integer(&client, &format!("SELECT version FROM {relation} AS OF {timestamp}")).await, version);
     }
-    assert!(Command::new("mount").args(["-o", "remount,size=400m"]).arg(&mount_point).status().unwrap().success());
+    resize_disk(&mount_point, 400);
     wait_until(async || client.batch_execute(update).await.map_err(|error| format!("{error:?}"))).await;
     unmount_disk(&mount_point);
+}
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
+async fn full_followers_stop_only_the_writers_of_a_retained_view_that_is_down() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let disks = ["ingest-0", "ingest-1", "ingest-2"].map(|name| (name, directory.path().join(name)));
+    disks.iter().for_each(|(_, mount_point)| mount_disk(mount_point, 64));
+    let cluster = TestCluster::start_in(directory, &build_flags(&["--ingest-workers=3"]));
+    let client = cluster.connect(0).await;
+    let schema =
+        "CREATE TABLE pages (id int); CREATE TABLE notes (version int, body text); INSERT INTO notes VALUES (0, '');
+        CREATE MATERIALIZED VIEW retained WITH (RETAIN HISTORY FOR '1h') AS SELECT version FROM notes";
+    query_rows(&client, schema).await;
+    query_rows(&client, "SELECT * FROM retained").await;
+    let (_, leader_disk) = wait_until(async || {
+        let listing = String::from_utf8(cluster.run_tool(&["logs"]).stdout).unwrap();
+        let is_leader = |name| listing.lines().any(|line| line.contains(name) && line.ends_with("leader"));
+        disks.iter().find(|(name, _)| is_leader(name)).ok_or(listing.clone())
+    })
+    .await;
+    resize_disk(leader_disk, 1000);
+    cluster.get_node("compute-0").send_signal(libc::SIGSTOP);
+    let (update, mut timestamps) = ("UPDATE notes SET version = version + 1, body = repeat('x', 500000)", Vec::new());
+    let error = loop {
+        if let Err(error) = client.batch_execute(update).await {
+            break error;
+        }
+        timestamps.push(query_integer(&client, "SHOW last_commit_timestamp").await);
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    };
+    let error = error.as_db_error().unwrap();
+    assert!(error.code().code() == "53100" && error.message().contains("retained history"), "{error:?}");
+    query_rows(&client, "INSERT INTO pages VALUES (1)").await;
+    cluster.get_node("compute-0").send_signal(libc::SIGKILL);
+    wait_until(async || client.batch_execute(update).await.map_err(|error| format!("{error:?}"))).await;
+    for (version, timestamp) in (1..).zip(timestamps) {
+        assert_eq!(query_integer(&client, &format!("SELECT version FROM retained AS OF {timestamp}")).await, version);
+    }
+    disks.iter().for_each(|(_, mount_point)| unmount_disk(mount_point));
 }
 
 #[tokio::test]
