@@ -55,27 +55,29 @@ async fn the_output_of_a_replay_does_not_count_toward_the_memory_limit() {
 
 #[tokio::test]
 async fn exactly_the_times_above_the_memory_limit_are_archived_as_an_error() {
-    check_error_intervals("", "").await;
+    check_error_intervals("", "SELECT count(DISTINCT body) FROM notes").await;
 }
 
 #[tokio::test]
 async fn the_errors_of_an_earlier_stage_are_archived() {
-    check_error_intervals(", PARTITIONS = 2", "").await;
+    check_error_intervals(", PARTITIONS = 2", "SELECT count(*) FROM (SELECT DISTINCT body FROM notes) texts").await;
 }
 
 #[tokio::test]
 async fn a_short_recovery_of_a_temporal_filter_over_an_aggregate_is_archived() {
-    check_error_intervals("", "HAVING mz_now() > count(*)").await;
+    check_error_intervals("", "SELECT count(DISTINCT body) FROM notes HAVING mz_now() > count(*)").await;
 }
 
-/// Replays two failures of a view that has further `options` and ends with `clause`, and of a view that reads it.
-async fn check_error_intervals(options: &str, clause: &str) {
+/// Replays two failures of a view of `query` with further `options`, and of a view that reads it.
+async fn check_error_intervals(options: &str, query: &str) {
     let (mut cluster, client) =
         start_cluster(1, &[LOOKBACK_FLAG, "--set=compute.view-memory-limit-bytes=2000000"]).await;
-    let schema = format!("CREATE TABLE notes (id int PRIMARY KEY, body text);
-        CREATE MATERIALIZED VIEW bodies WITH (RETAIN HISTORY FOR '1h'{options}) AS SELECT count(DISTINCT body) FROM notes");
+    let schema = format!(
+        "CREATE TABLE notes (id int PRIMARY KEY, body text);
+        CREATE MATERIALIZED VIEW bodies WITH (RETAIN HISTORY FOR '1h'{options}) AS {query}"
+    );
     let reader = "CREATE MATERIALIZED VIEW doubled WITH (RETAIN HISTORY FOR '1h') AS SELECT 2 * count FROM bodies";
-    query_rows(&client, &format!("{schema} {clause}; {reader}")).await;
+    query_rows(&client, &format!("{schema}; {reader}")).await;
     query_rows(&client, "SELECT * FROM doubled").await;
     let (worker, mut expected, mut failing_times) = (&list_compute_workers(&cluster)[0], Vec::new(), Vec::new());
     worker.send_signal(libc::SIGSTOP);
