@@ -66,10 +66,13 @@ pub async fn fetch_lookup_count(cluster: &Cluster, node: usize) -> anyhow::Resul
     Ok(sum_samples(&fetch_metrics(cluster, node).await?, LOOKUP_METRIC, ""))
 }
 
-/// The counters of every process of a run. They omit what a killed process counted in its last step.
+/// The counters of every process of a run. They omit what a killed process counted in its last step, unless
+/// [`Coverage::save_counters`] has preceded the kill.
 #[derive(Default)]
 pub struct Coverage {
     values: BTreeMap<(&'static str, u32), usize>,
+    /// The node, process and metrics of each call of `save_counters` in this step.
+    saved_pages: parking_lot::Mutex<Vec<(usize, u32, String)>>,
     step_count: usize,
     steps_with_hits: usize,
     /// `None` in a run without serving workers.
@@ -77,9 +80,16 @@ pub struct Coverage {
 }
 
 impl Coverage {
+    /// Adds the counters of the process of `node`, if it answers, to the current step.
+    pub async fn save_counters(&self, cluster: &Cluster, node: usize) {
+        if let (Ok(process), Ok(page)) = (cluster.get_process(node), fetch_metrics(cluster, node).await) {
+            self.saved_pages.lock().push((node, process.get_id(), page));
+        }
+    }
+
     /// Reads the metrics of all nodes, which must be running.
     pub async fn record_step(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
-        let mut pages = Vec::new();
+        let mut pages = std::mem::take(self.saved_pages.get_mut());
         for node in cluster.list_nodes() {
             pages.push((node, cluster.get_process(node)?.get_id(), fetch_metrics(cluster, node).await?));
         }

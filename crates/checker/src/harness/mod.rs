@@ -158,6 +158,7 @@ impl Run {
             let injector = Injector {
                 cluster: &self.cluster,
                 workload: &self.workload,
+                coverage: &self.coverage,
                 topology: self.cluster.topology,
                 node,
                 duration: fault.duration,

@@ -29,6 +29,9 @@ impl Injector<'_> {
                 }
             }
         }
+        for &node in &workers {
+            self.coverage.save_counters(self.cluster, node).await;
+        }
         self.restart_with_options(&workers, |_| {}).await
     }
 

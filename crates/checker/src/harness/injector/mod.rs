@@ -85,6 +85,7 @@ pub async fn choose_node(
 pub struct Injector<'a> {
     pub cluster: &'a Cluster,
     pub workload: &'a Workload,
+    pub coverage: &'a super::Coverage,
     pub topology: Topology,
     pub node: usize,
     pub duration: Duration,
