@@ -178,7 +178,15 @@ pub(crate) fn build_log_operation(
     target: NodeId,
 ) -> Operation {
     let (subject, demands) = (Subject::Log(log), review.get_costs().estimate_log_replica(log, sources, target));
-    Operation { subject, cause, targets: vec![(0, target)], replaced: None, lanes: BTreeSet::new(), demands }
+    Operation {
+        subject,
+        cause,
+        applies_option: false,
+        targets: vec![(0, target)],
+        replaced: None,
+        lanes: BTreeSet::new(),
+        demands,
+    }
 }
 
 fn list_healthy_workers(workers: &[NodeId], health: &impl WorkerHealth) -> Vec<NodeId> {

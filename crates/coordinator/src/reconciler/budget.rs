@@ -121,9 +121,11 @@ impl<'a> Budget<'a> {
         let usable_millicores = usage.max_millicores * MAX_UTILIZATION_PERCENT / 100;
         let used_millicores = usage.used_millicores + charged.steady_millicores;
         // The split of an overloaded view must not overload the views of other workers. It need not fit whole, because
-        // half of the cores are a gain already, and the old generation is removed at the switch.
+        // half of the cores are a gain already, and the old generation is removed at the switch. A user's
+        // `PARTITIONS` is exempt, because the overload may never end without it.
         let added_millicores = needed.steady_millicores.min(usage.max_millicores / 2);
         if operation.cause == Cause::Overload
+            && !operation.applies_option
             && added_millicores > needed.replaced_millicores
             && used_millicores + added_millicores
                 > usage.max_millicores * MAX_OVERLOAD_PERCENT / 100 + needed.replaced_millicores

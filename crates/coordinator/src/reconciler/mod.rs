@@ -9,7 +9,7 @@
 //!    that this leader has not placed are adopted from the workers' reports, so nothing needs to be stored.
 //! 2. Unless reads wait for it, an operation starts only if its replicas fit beside those of all running ones.
 //! 3. A requested or optional operation starts in one lane while none runs in the other, so pacing has an undisturbed lane.
-//! 4. None of those starts while lag rises.
+//! 4. None of those starts while lag rises, except that requested ones pause for at most half of the time.
 //!
 //! An operation that is not optional waits only for memory or for other operations. Those are charged for a bounded
 //! time, so a view that never hydrates delays no repair for good.
@@ -35,7 +35,7 @@ use crate::placement::{WorkerHealth, build_log_operation, is_up, place_logs};
 use crate::view_placement::{build_hydration, place_views};
 use budget::Budget;
 use operation::Priority;
-use progress::{LagTrend, is_placed, list_building_replicas};
+use progress::{LagTrend, PauseBudget, is_placed, list_building_replicas};
 
 /// A built replica's memory stays charged for this long, until the reports of its worker include it.
 const REPORT_DELAY_MS: u64 = 2_000;
@@ -79,7 +79,8 @@ impl RunningOperation {
 /// What the next operation of one review must fit into.
 struct Admission<'a> {
     budget: Budget<'a>,
-    is_lag_rising: bool,
+    /// The priorities that wait because lag rises.
+    paused_priorities: &'static [Priority],
     disturbed_lanes: BTreeSet<Lane>,
     /// Whether an operation that is not optional waits for what optional ones would take.
     has_backlog: bool,
@@ -100,7 +101,7 @@ impl Admission<'_> {
         let result = match self.budget.check_operation(operation) {
             _ if priority == Priority::Immediate => Ok(()),
             Err(wait @ (WaitReason::Memory, _)) => Err(wait),
-            _ if is_deferrable && self.is_lag_rising => Err((WaitReason::Lag, None)),
+            _ if self.paused_priorities.contains(&priority) => Err((WaitReason::Lag, None)),
             Err(wait) => Err(wait),
             Ok(()) if is_deferrable && needs_other_lane => Err((WaitReason::Lane, None)),
             Ok(()) if priority == Priority::Optional && self.has_backlog => Err((WaitReason::OtherOperation, None)),
@@ -130,6 +131,7 @@ pub(crate) struct Reconciler {
     /// The proposals that the last review has not started. The next one derives them again.
     waiting: Vec<OperationDescription>,
     lag_trend: LagTrend,
+    pause_budget: PauseBudget,
 }
 
 impl Reconciler {
@@ -141,9 +143,14 @@ impl Reconciler {
         let Review { metadata, frontiers, last_cut, now_ms, .. } = *review;
         let building = list_building_replicas(metadata, frontiers);
         self.update_running(review, building.clone());
+        let is_lag_rising = self.lag_trend.record_sample(metadata, frontiers, last_cut, now_ms);
         let mut admission = Admission {
             budget: Budget::new(metadata, review.loads),
-            is_lag_rising: self.lag_trend.record_sample(metadata, frontiers, last_cut, now_ms),
+            paused_priorities: match self.pause_budget.record_sample(is_lag_rising, now_ms) {
+                true => &[Priority::Requested, Priority::Optional],
+                false if is_lag_rising => &[Priority::Optional],
+                false => &[],
+            },
             disturbed_lanes: BTreeSet::new(),
             has_backlog: false,
         };
@@ -173,7 +180,7 @@ impl Reconciler {
                 Err(wait) => self.waiting.push(running.operation.build_description(Some(wait))),
             }
         }
-        self.assert_invariants(review, earlier_count, admission.is_lag_rising);
+        self.assert_invariants(review, earlier_count, admission.paused_priorities);
         has_view_changes
     }
 
@@ -249,7 +256,12 @@ impl Reconciler {
     }
 
     /// Asserts the module's invariants, after a review that has started the operations from `earlier_count` on.
-    fn assert_invariants(&self, review: &Review<impl WorkerHealth>, earlier_count: usize, is_lag_rising: bool) {
+    fn assert_invariants(
+        &self,
+        review: &Review<impl WorkerHealth>,
+        earlier_count: usize,
+        paused_priorities: &[Priority],
+    ) {
         let (mut replicas, mut lanes, mut reserved_bytes) =
             (BTreeSet::new(), BTreeSet::new(), BTreeMap::<_, u64>::new());
         for (index, running @ RunningOperation { operation, .. }) in self.running.iter().enumerate() {
@@ -267,7 +279,7 @@ impl Reconciler {
             }
             if priority >= Priority::Requested {
                 assert!(operation.lanes.is_empty() || lanes.len() == 1, "{operation:?} disturbs a second lane");
-                assert!(!is_lag_rising, "{operation:?} has started while lag rises");
+                assert!(!paused_priorities.contains(&priority), "{operation:?} has started while lag rises");
             }
         }
     }

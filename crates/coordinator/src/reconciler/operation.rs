@@ -57,6 +57,8 @@ pub(crate) type Replica = (usize, NodeId);
 pub(crate) struct Operation {
     pub subject: Subject,
     pub cause: Cause,
+    /// Whether it starts a generation whose number of ranges the option `PARTITIONS` has changed.
+    pub applies_option: bool,
     /// The replicas that it builds.
     pub targets: Vec<Replica>,
     /// The replica that is to leave afterwards, if the placement does not determine that.

@@ -16,6 +16,8 @@ const MIN_LATE_MS: u64 = 500;
 const RECOVERY_MS: u64 = 3_000;
 /// After this time the late replicas count as the normal state, so that no overloaded view stops drains for good.
 const MAX_RISE_MS: u64 = 20_000;
+/// Requested operations that have paused for this much longer than they could start ignore lag for the same time.
+const MAX_PAUSE_MS: u64 = 20_000;
 
 fn list_reports<'a>(
     metadata: &'a Metadata,
@@ -88,5 +90,28 @@ impl LagTrend {
             self.usual_late_count = late_count;
         }
         self.rise_ms.is_some()
+    }
+}
+
+/// Leaves requested operations half of the time, however often lag rises.
+#[derive(Default)]
+pub(super) struct PauseBudget {
+    /// The time for which they have paused, less the time for which they could start afterwards.
+    paused_ms: u64,
+    /// Whether the budget is exhausted, which lasts until `paused_ms` is 0 again.
+    is_exhausted: bool,
+    is_paused: bool,
+    sampled_at_ms: u64,
+}
+
+impl PauseBudget {
+    /// Returns whether requested operations pause at `now_ms`.
+    pub(super) fn record_sample(&mut self, is_lag_rising: bool, now_ms: u64) -> bool {
+        let elapsed_ms = now_ms - std::mem::replace(&mut self.sampled_at_ms, now_ms);
+        self.paused_ms =
+            if self.is_paused { self.paused_ms + elapsed_ms } else { self.paused_ms.saturating_sub(elapsed_ms) };
+        self.is_exhausted = self.paused_ms >= MAX_PAUSE_MS || self.is_exhausted && self.paused_ms > 0;
+        self.is_paused = is_lag_rising && !self.is_exhausted;
+        self.is_paused
     }
 }

@@ -139,6 +139,17 @@ fn the_split_of_an_overloaded_view_does_not_overload_another_worker() {
 }
 
 #[test]
+fn the_partitions_option_splits_an_overloaded_view_on_busy_workers() {
+    let (mut harness, workers) = start_with_views(2, &["docks"]);
+    harness.capacities.extend([(workers[0], build_capacity(0b1, 1000)), (workers[1], build_capacity(0b1, 650))]);
+    harness.run_with_loads(5_000, |_, id, count| build_load(id, 1200 / count));
+    assert_eq!(harness.list_states(), [(Cause::Overload, Some(WaitReason::Cpu))]);
+    harness.execute_ddl("ALTER MATERIALIZED VIEW docks SET (PARTITIONS = 2)");
+    harness.run_with_loads(5_000, |_, id, count| build_load(id, 1200 / count));
+    assert_eq!((harness.get_layout("docks").get_current().get_range_count(), harness.list_states()), (2, vec![]));
+}
+
+#[test]
 fn rebuilds_run_in_turn_on_saturated_sources_and_an_endless_one_blocks_no_other() {
     let (mut harness, workers, ingest_workers) = start_with_replicas(&["a", "b", "c", "d", "e", "f"]);
     harness.report_scans(256 << 20, 0);
@@ -183,6 +194,25 @@ fn a_drain_pauses_when_lag_rises_and_continues_beside_a_view_that_stays_behind()
     harness.run_for(19_000);
     assert_eq!(harness.list_states(), [(Cause::Drain, Some(WaitReason::Lag))]);
     harness.run_for(3_000);
+    assert_eq!(harness.count_replicas([workers[1]]), [0]);
+}
+
+#[test]
+fn a_drain_has_half_of_the_time_beside_a_view_that_is_late_intermittently() {
+    let names: Vec<_> = (0..20).map(|index| format!("v{index}")).collect();
+    let (mut harness, _) = start_with_log();
+    let workers = harness.add_workers_and_views(2, &Vec::from_iter(names.iter().map(String::as_str)));
+    harness.run_for(3_000);
+    // Snapshots of this size run one at a time.
+    harness.report_scans(4 << 30, 0);
+    let (partition, _) = harness.list_replicas().into_iter().find(|(_, node)| *node == workers[0]).unwrap();
+    harness.submit_request(ChangeRequest::Drain("w1".into()));
+    for _ in 0..20 {
+        harness.exceptions.insert(workers[0], vec![build_exception(partition, true)]);
+        harness.run_for(500);
+        harness.exceptions.clear();
+        harness.run_for(1_000);
+    }
     assert_eq!(harness.count_replicas([workers[1]]), [0]);
 }
 

@@ -364,6 +364,15 @@ impl Placer<'_> {
             }
         }
         let lanes = workers.list_lanes(metadata, &nodes);
-        Some(Operation { subject: Subject::View(item.id, id), cause: *cause, targets, replaced: None, lanes, demands })
+        let applies_option = view.partition_count.is_some_and(|count| count != get_newest(layout).get_range_count());
+        Some(Operation {
+            subject: Subject::View(item.id, id),
+            cause: *cause,
+            applies_option,
+            targets,
+            replaced: None,
+            lanes,
+            demands,
+        })
     }
 }

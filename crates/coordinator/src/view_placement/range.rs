@@ -120,7 +120,7 @@ impl Range<'_> {
         let lanes =
             workers.list_lanes(costs.metadata, if cause == Cause::Hydration && !is_replacement { &[] } else { nodes });
         let targets = nodes.iter().map(|node| (self.index, *node)).collect();
-        Operation { subject: self.get_subject(), cause, targets, replaced: None, lanes, demands }
+        Operation { subject: self.get_subject(), cause, applies_option: false, targets, replaced: None, lanes, demands }
     }
 }
 
