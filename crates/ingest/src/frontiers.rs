@@ -61,6 +61,11 @@ impl FrontierReporter {
         });
     }
 
+    /// Returns whether every local replica has caught up with the cuts since it was opened.
+    pub fn have_logs_caught_up(&self) -> bool {
+        self.state.lock().logs.values().all(|frontier| frontier.upper.is_some())
+    }
+
     /// Applies the health rule after each publication. It runs as long as the node does.
     pub async fn follow_publications(&self) {
         let mut published = self.control.watch_published();

@@ -1,0 +1,16 @@
+# C184: a drain waits for a view that is overloaded or never hydrates
+
+**Found by** a tester of the reconciler, on a busy machine. It is open.
+
+| Two views on two workers, with one replica | Drain of one worker |
+|---|---|
+| Fail with a division by zero | 11 s |
+| Are overloaded, and being split | 42 s, and not done after 90 s. One run of a32ec70 took 5 s |
+| Compute a series of 10^11 rows | Not done after 90 s. With a32ec70, not after 84 s |
+
+The other views move in each case, and the tool names the view at its timeout.
+
+**Cause.** A replica leaves once its successor has hydrated and is as far. In the 42 s run, the current generation had moved within 12 s, and the drain
+waited only for a range of the pending generation, which answers no read.
+
+**Possible fix.** Remove a pending generation's replica from a draining worker at once, unless that generation starts retained history.
