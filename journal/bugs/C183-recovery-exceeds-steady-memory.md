@@ -3,9 +3,9 @@
 **Found by** a tester of the reconciler. It is open.
 
 **How it shows.** Three workers with seven logs and 450 to 458 MiB each restart together with the coordinators. They peak at 573 to 664 MiB, and settle at 466 to 480.
-Under a cap of 512 MiB, they were killed 31 times in about 40 s. No replacement of a log ran.
+Under a cap of 512 MiB, they were killed 31 times in about 40 s. No replacement of a log ran. a32ec70 peaks at 629 to 678 MiB when all four workers restart.
 
 **Likely cause.** A replay can hold 64 MiB of history, the logs cache 32 MiB, and all logs replay at once with buffers of several MiB each. No profile was taken.
-The default of `--write-memory-limit-bytes` leaves a sixteenth of the memory, which covers 210 MiB only from 4 GiB on.
+The default of `--write-memory-limit-bytes` leaves a sixteenth of the memory, which covers 220 MiB only from 4 GiB on.
 
 **Possible fix.** Replay a few logs at a time, and give that default a minimum margin.
