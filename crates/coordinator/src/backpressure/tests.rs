@@ -117,7 +117,9 @@ fn views_that_achieve_a_fraction_of_their_healthy_rate_lag() {
 fn a_limit_ends_if_the_delay_does_not_depend_on_it() {
     for latency_ms in [150, 300, 1_000] {
         let trace = Model { latency_ms, ..HEALTHY }.simulate_writes();
-        assert_eq!(trace.count_throttled_samples(OVERLOAD_MS.start + 5_000..END_MS), 0, "latency_ms {latency_ms}");
+        // The limit starts after one latency and a measurement, and ends 2 s plus two latencies later.
+        let end_ms = OVERLOAD_MS.start + 3_000 + 3 * latency_ms;
+        assert_eq!(trace.count_throttled_samples(end_ms..END_MS), 0, "latency_ms {latency_ms}");
     }
 }
 
