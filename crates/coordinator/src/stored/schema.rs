@@ -12,22 +12,52 @@ use tidemark_repr::{self as repr, ScalarType, TimeZone};
 use crate::state::{Command, State};
 
 /// Fields of released formats that decoding skips. A new field with such a name would read their values.
-const RETIRED_FIELDS: &[&str] = &["Metadata.placements", "Metadata.throttles", "Catalog.privilege_changes"];
+const RETIRED_FIELDS: &[&str] = &[
+    "Metadata.placements",
+    "Metadata.throttles",
+    "Catalog.privilege_changes",
+    "Command.clock_lead_ms",
+    "State.clock_lead_ms",
+    "State.leader_clock_leads_ms",
+];
+
+/// A sample of the catalog's type of this name, whose `Range<u32>` the tracer cannot tell from a `Range<u64>`.
+#[derive(serde::Serialize)]
+struct Reservations {
+    ids: Vec<(u64, IdRange)>,
+    partition_count: u32,
+}
+
+#[derive(serde::Serialize)]
+struct IdRange {
+    start: u32,
+    end: u32,
+}
+
+/// A zone wraps a private enum, and only the name of an existing zone decodes.
+fn trace_time_zone() -> serde_reflection::Result<Registry> {
+    let mut tracer = Tracer::new(TracerConfig::default().default_string_value("Asia/Tokyo".into()));
+    while tracer.trace_type_once::<TimeZone>(&Samples::new()).map(|_| tracer.check_incomplete_enum("Rule"))?.is_some() {
+    }
+    tracer.registry()
+}
 
 fn trace_stored_types() -> serde_reflection::Result<Registry> {
-    let (mut tracer, mut samples) =
-        (Tracer::new(TracerConfig::default().default_string_value("UTC".into())), Samples::new());
     // Only the signature of an existing function decodes.
-    let signature = rmp_serde::to_vec_named(&("upper(text) -> text", [ScalarType::Text], TimeZone::UTC)).unwrap();
-    tracer.trace_value(&mut Samples::new(), &expr::Function::Builtin(rmp_serde::from_slice(&signature).unwrap()))?;
-    // A zone wraps a private enum.
-    while tracer.trace_type_once::<TimeZone>(&samples).map(|_| tracer.check_incomplete_enum("Rule"))?.is_some() {}
+    let mut tracer = Tracer::new(
+        TracerConfig::default().default_string_value("upper(text) -> text".into()).record_samples_for_structs(true),
+    );
+    let mut samples = Samples::new();
+    tracer.trace_value(
+        &mut samples,
+        &Reservations { ids: vec![(0, IdRange { start: 0, end: 0 })], partition_count: 0 },
+    )?;
     tracer.trace_value(&mut samples, &TimeZone::UTC)?;
     macro_rules! trace_types {
         ($($stored:ty),*) => { $(tracer.trace_type::<$stored>(&samples)?;)* };
     }
     // Tracing covers all variants only of the enums that are listed, each after those that it contains.
-    trace_types!(ScalarType, repr::SqlResult<()>, tidemark_timeline::Lane);
+    trace_types!(repr::datetime::IntervalField, ScalarType, repr::SqlResult<()>, tidemark_timeline::Lane);
     trace_types!(expr::Comparison, expr::Function, expr::ContextValue, expr::ScalarExpr);
     trace_types!(expr::OrderStatistic, expr::FloatStatistic, expr::AggregateKind, expr::TableFunction);
     trace_types!(expr::FrameBound, expr::WindowExpr, expr::JoinKind, expr::RelationExpr);
@@ -35,9 +65,13 @@ fn trace_stored_types() -> serde_reflection::Result<Registry> {
     trace_types!(catalog::RelationScope, catalog::CatalogCondition, catalog::RestoreStep, catalog::CatalogOp);
     trace_types!(metadata::Role, metadata::NodeStatus, metadata::LayoutChange, metadata::MetadataChange);
     trace_types!(Command, State);
+    // Each pass reaches one more variant of the catalog's private enums.
+    while ["Tombstone", "ObjectVersion"].map(|name| tracer.check_incomplete_enum(name).is_some()).contains(&true) {
+        tracer.trace_type_once::<catalog::Catalog>(&samples)?;
+    }
     // This private enum cannot be listed. The fixtures have both its variants.
     tracer.check_incomplete_enum("JsonType");
-    tracer.registry()
+    Ok(tracer.registry()?.into_iter().chain(trace_time_zone()?).collect())
 }
 
 fn format_type(format: &Format) -> String {
