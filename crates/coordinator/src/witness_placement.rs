@@ -3,6 +3,7 @@
 //! The set has 1, 3 or 5 members, and keeps a majority after the loss of any one failure domain wherever the nodes allow
 //! that. Members are ingest workers, whose disks are durable. Only if those form two halves does another node break the tie.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tidemark_catalog::metadata::{Metadata, NodeDescriptor, Role};
@@ -36,7 +37,15 @@ pub(crate) fn choose_witnesses(
     let coordinators = Vec::from_iter(metadata.list_nodes(Role::Coordinator));
     let workers = Vec::from_iter(metadata.list_nodes(Role::Ingest).filter(is_staying));
     let eligible = Vec::from_iter(workers.iter().copied().filter(|node| is_eligible(node)));
-    let needs_tiebreaker = workers.len() == 2 || count_widest_domains(&workers) == 2;
+    // A third worker that is down does not displace the tiebreaker.
+    let has_tiebreaker =
+        members.iter().filter_map(|name| metadata.find_node(name)).any(|node| node.role != Role::Ingest);
+    let needs_tiebreaker = workers.len() == 2
+        || count_widest_domains(&workers) == 2
+        || (has_tiebreaker && workers.len() > 2 && eligible.len() < 3);
+    let log_workers = BTreeSet::from_iter(metadata.logs.values().flat_map(|log| &log.replicas));
+    let log_hosts =
+        BTreeSet::from_iter(workers.iter().filter(|node| log_workers.contains(&node.id)).map(|node| node.get_host()));
 
     let mut chosen: Vec<&NodeDescriptor> = Vec::new();
     while chosen.len() < if eligible.len() >= 5 && !needs_tiebreaker { 5 } else { 3 } {
@@ -49,9 +58,13 @@ pub(crate) fn choose_witnesses(
         let best = candidates.filter(|node| chosen.iter().all(|other| other.id != node.id)).min_by_key(|node| {
             let role_index = roles.iter().position(|role| *role == node.role);
             // The snapshot of a coordinator's machine would roll the witness back too.
-            let has_coordinator = coordinators.iter().any(|other| other.get_host() == node.get_host());
+            let coordinator_count = coordinators.iter().filter(|other| other.get_host() == node.get_host()).count();
+            let has_coordinator = coordinator_count > 0;
+            // A host with two of three members is indispensable, so choose one that writes need anyway.
+            let makes_majority = chosen.len() == 2 && chosen.iter().any(|other| other.get_host() == node.get_host());
+            let dependence = makes_majority.then(|| Reverse((coordinator_count, log_hosts.contains(node.get_host()))));
             let is_new = !members.contains(&node.name);
-            (!is_eligible(node), count_neighbors(&chosen, node), role_index, has_coordinator, is_new)
+            (!is_eligible(node), count_neighbors(&chosen, node), role_index, has_coordinator, dependence, is_new)
         });
         let Some(best) = best else { break };
         chosen.push(best);

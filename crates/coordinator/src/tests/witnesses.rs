@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_catalog::metadata::{NodeDescriptor, Role};
+use tidemark_catalog::metadata::{LogDescriptor, Metadata, NodeDescriptor, Role};
 use tidemark_protocol::control::WitnessReport;
+use tidemark_repr::LogId;
 
 use super::{Harness, create_leader};
 use crate::metadata_draft::ChangeRequest;
 use crate::state::RequestStatus;
+use crate::witness_placement::choose_witnesses;
 
 /// Longer than the node timeout and a change of the set.
 const REPLACEMENT_MS: u64 = 2_500;
@@ -120,6 +122,35 @@ fn hosts_without_a_coordinator_are_preferred() {
     let mut deployment = Deployment::start("a b c d");
     deployment.add_nodes("a.1", Role::Coordinator);
     assert_eq!(deployment.get_members(), "b c d");
+}
+
+#[test]
+fn on_two_hosts_the_majority_is_where_the_logs_or_most_coordinators_are() {
+    let mut deployment = Deployment::start("a b");
+    deployment.add_nodes("b.1 a.1", Role::Compute);
+    let worker = deployment.harness.state.metadata.find_node("a").unwrap().id;
+    let mut metadata = Metadata::clone(&deployment.harness.state.metadata);
+    metadata.logs = Arc::new([(LogId(0), LogDescriptor { replicas: vec![worker], ..LogDescriptor::default() })].into());
+    assert_eq!(choose_witnesses(&metadata, &metadata.witnesses.members, |_| true), ["a", "a.1", "b"]);
+
+    let mut deployment = Deployment::start("a b");
+    deployment.add_nodes("b.1 a.1", Role::Compute);
+    deployment.add_nodes("a.2 a.3 b.2", Role::Coordinator);
+    deployment.set_silent_nodes("b b.1 b.2");
+    assert!(deployment.releases_ddl_within(100));
+}
+
+#[test]
+fn a_dead_worker_does_not_displace_the_tiebreaker() {
+    let mut deployment = Deployment::start("a b");
+    deployment.add_nodes("x", Role::Compute);
+    deployment.set_silent_nodes("a");
+    deployment.run_for(REPLACEMENT_MS);
+    deployment.add_nodes("c", Role::Ingest);
+    assert_eq!(deployment.get_members(), "b c x");
+    deployment.set_silent_nodes("a b");
+    assert!(deployment.releases_ddl_within(REPLACEMENT_MS));
+    assert!(deployment.releases_ddl_within(100));
 }
 
 #[test]
