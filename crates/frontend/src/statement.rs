@@ -68,6 +68,11 @@ impl Parsed {
         self.statement.as_session_command()
     }
 
+    /// See [`Statement::extract_as_of_query`].
+    pub fn extract_as_of_query(&self) -> Option<Arc<Self>> {
+        Some(Self::new(Arc::new(self.statement.extract_as_of_query()?), None))
+    }
+
     /// Returns the plan for `catalog` and `context`, which is compiled on first use.
     pub fn compile(
         &self,

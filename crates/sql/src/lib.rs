@@ -52,6 +52,15 @@ impl Statement {
         &self.text
     }
 
+    /// If the statement is a query with `AS OF`, returns a query with the same clause that names no object.
+    pub fn extract_as_of_query(&self) -> Option<Self> {
+        let ast::StatementKind::Query { as_of: as_of @ Some(_), .. } = self.kind.get_row_source() else { return None };
+        let mut statement = parse("SELECT 1").ok()?.pop()?;
+        let ast::StatementKind::Query { query, .. } = statement.kind else { return None };
+        statement.kind = ast::StatementKind::Query { query, as_of: as_of.clone() };
+        Some(statement)
+    }
+
     /// Returns the command if the statement concerns only the session, so that it can run without a catalog.
     pub fn as_session_command(&self) -> Option<&plan::SessionCommand> {
         match &self.kind {

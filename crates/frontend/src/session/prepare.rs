@@ -21,6 +21,9 @@ use crate::threads::move_task;
 const MAX_STATEMENT_COUNT: usize = 10_000;
 /// A new string of this size, such as a single lookup, compiles without a noticeable delay to the other sessions of its thread.
 const MAX_SESSION_THREAD_SQL_BYTES: usize = 128;
+/// The errors of a query that later DDL can remove.
+const UNDEFINED_NAME_STATES: [SqlState; 3] =
+    [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN, SqlState::INVALID_SCHEMA_NAME];
 
 /// A statement with the plan that fixed its parameter and column types.
 pub struct Prepared {
@@ -183,8 +186,45 @@ impl Session {
         Ok(())
     }
 
-    /// Compiles `parsed` for a catalog that includes all DDL acknowledged before the message arrived.
+    /// Compiles `parsed`. A name is undefined only if it still is at the query's `AS OF` time, because a client that checks
+    /// an unknown outcome takes that error as proof that its DDL has not committed.
     pub(super) async fn prepare_statement(
+        &mut self,
+        parsed: &Arc<Parsed>,
+        parameter_hints: &[Option<ScalarType>],
+    ) -> SqlResult<Arc<Prepared>> {
+        let mut has_waited = false;
+        loop {
+            let result = self.prepare_for_current_catalog(parsed, parameter_hints).await;
+            let has_undefined_name = result.as_ref().is_err_and(|error| UNDEFINED_NAME_STATES.contains(&error.state));
+            if !has_undefined_name || has_waited || !Box::pin(self.wait_for_future_as_of(parsed)).await? {
+                return result;
+            }
+            has_waited = true;
+        }
+    }
+
+    /// Waits until the `AS OF` time of `parsed` is published. Returns false if that time is not known to be in the future,
+    /// or if the transaction has fixed its catalog.
+    async fn wait_for_future_as_of(&mut self, parsed: &Parsed) -> SqlResult<bool> {
+        if self.transaction.snapshot.is_some() || self.transaction.pending_ddl.is_some() {
+            return Ok(false);
+        }
+        let Some(query) = parsed.extract_as_of_query() else { return Ok(false) };
+        let (read_timestamp, catalog) = self.ask_oracle().await.map(|answer| (answer.timestamp, answer.catalog))?;
+        let compiled = self.run_computation(|session| query.compile(&catalog, &session.settings.bind_context, &[]));
+        let Some(compiled) = compiled.await?.ok().filter(|compiled| compiled.parameter_types.is_empty()) else {
+            return Ok(false);
+        };
+        let as_of = self.evaluate_timestamp(compiled.as_select()?.as_of.as_ref(), &Row::default(), "AS OF").await?;
+        match as_of.filter(|as_of| *as_of > read_timestamp) {
+            Some(as_of) => self.wait_until_published(as_of).await.map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    /// Compiles `parsed` for a catalog that includes all DDL acknowledged before the message arrived.
+    async fn prepare_for_current_catalog(
         &mut self,
         parsed: &Arc<Parsed>,
         parameter_hints: &[Option<ScalarType>],
@@ -247,7 +287,7 @@ impl Session {
         parsed: &Arc<Parsed>,
         literals: &Literals<'_>,
     ) -> SqlResult<Option<Arc<Prepared>>> {
-        match self.prepare_statement(parsed, &literals.list_types()).await {
+        match self.prepare_for_current_catalog(parsed, &literals.list_types()).await {
             Ok(prepared) => Ok(self.attach_literals(parsed, prepared.compiled.clone(), literals)),
             Err(error) if error.state == SqlState::QUERY_CANCELED || self.connection.is_fatal() => Err(error),
             Err(_) => Ok(None),

@@ -77,6 +77,20 @@ pub(crate) struct CopyStatement {
     pub options: Vec<(String, OptionValue)>,
 }
 
+impl StatementKind {
+    /// Returns the query inside `COPY TO` or `DECLARE`, or else the statement itself.
+    pub fn get_row_source(&self) -> &Self {
+        match self {
+            Self::Declare { statement, .. } => statement,
+            Self::Copy(copy) => match &copy.direction {
+                CopyDirection::To(statement) => statement,
+                CopyDirection::From { .. } => self,
+            },
+            _ => self,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) enum CopyDirection {
     From { table: ObjectName, columns: Vec<String> },

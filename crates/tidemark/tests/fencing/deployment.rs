@@ -29,6 +29,8 @@ pub struct Deployment {
     pub flags: Vec<String>,
     /// Their environment variables.
     pub environment: Vec<(&'static str, PathBuf)>,
+    /// Their value of `--log-replicas`.
+    pub log_replica_count: usize,
     processes: BTreeMap<String, Process>,
     proxies: BTreeMap<String, Proxy>,
     node_names: Vec<String>,
@@ -46,6 +48,7 @@ impl Deployment {
             coordinator_addresses: Vec::new(),
             flags: Vec::new(),
             environment: Vec::new(),
+            log_replica_count: ingest_count,
             processes: BTreeMap::new(),
             proxies: BTreeMap::new(),
             node_names: counts.into_iter().flat_map(list_names).collect(),
@@ -67,7 +70,8 @@ impl Deployment {
         deployment
     }
 
-    async fn initialize_nodes(&mut self) {
+    /// Starts all nodes for the first time, and creates `items`.
+    pub async fn initialize_nodes(&mut self) {
         for name in self.list_nodes("") {
             self.start_process(&name, name.starts_with("coordinator").then_some("--initialize").as_slice()).await;
         }
@@ -114,7 +118,7 @@ impl Deployment {
         command.args(["--listen", &listen_address, "--http-listen", &http_address, "--threads=1", "--exit-with-stdin"]);
         command.args(["--coordinators", &self.coordinator_addresses.join(",")]).args(&self.flags).args(flags);
         command.args(match role {
-            "coordinator" => Some(format!("--log-replicas={}", self.list_nodes("ingest").len())),
+            "coordinator" => Some(format!("--log-replicas={}", self.log_replica_count)),
             "frontend" => Some(format!("--sql-listen={sql_address}")),
             _ => None,
         });

@@ -7,6 +7,7 @@ use tokio_postgres::Client;
 
 use crate::common::{query_error, query_integer, query_rows, wait_until};
 use crate::fencing::deployment::Deployment;
+use crate::fencing::witnesses::wait_for_status;
 
 /// The documented lifetime of an attempt of up to 5 MB.
 const LIFETIME: Duration = Duration::from_secs(11);
@@ -53,6 +54,63 @@ async fn a_committed_cut_that_is_published_after_the_lifetime_is_not_missed() {
     assert_waits(&observer, &format!("SELECT mz_now() AS OF {}", deadline.unwrap())).await;
     deployment.send_signal("ingest", libc::SIGCONT);
     assert_eq!(query_integer(&writer, check).await, 1);
+}
+
+#[tokio::test]
+async fn rows_of_a_cut_that_a_later_leader_publishes_after_the_lifetime_are_not_missed() {
+    let mut deployment = Deployment::create(3, 3).await;
+    deployment.log_replica_count = 1;
+    deployment.initialize_nodes().await;
+    wait_for_status(&deployment, "Witnesses: ingest-0, ingest-1, ingest-2\n").await;
+    let observer = deployment.connect("frontend-0").await;
+    let log_worker = deployment.wait_for_leader("ingest").await;
+    let leader = deployment.wait_for_leader("coordinator").await;
+    let writer = begin_write(&deployment, "INSERT INTO items VALUES (21)").await;
+    // The log stores the row and the coordinators commit its cut, but only one of three witnesses stores that.
+    for name in deployment.list_nodes("ingest").iter().filter(|name| **name != log_worker) {
+        deployment.send_signal(name, libc::SIGSTOP);
+    }
+    let deadline = commit_with_unknown_outcome(&writer).await.unwrap();
+    wait_for_status(&deployment, "Writes wait for the witnesses").await;
+    deployment.kill_processes(&leader).await;
+    tokio::time::sleep(LIFETIME).await;
+
+    let check = "SELECT count(*) FROM items WHERE id = 21";
+    let historical_check = format!("{check} AS OF {deadline}");
+    assert_eq!(query_integer(&observer, check).await, 0);
+    assert_waits(&writer, check).await;
+    assert_waits(&observer, &historical_check).await;
+    assert_waits(&observer, &format!("{check} AS OF mz_now() + {}", LIFETIME.as_millis())).await;
+    deployment.send_signal("ingest", libc::SIGCONT);
+    assert_eq!(query_integer(&writer, check).await, 1);
+}
+
+#[tokio::test]
+async fn a_check_at_the_deadline_resolves_the_names_that_the_commit_creates() {
+    let deployment = Deployment::start(1, 1).await;
+    let ddl = "CREATE SCHEMA staging; CREATE VIEW staging.constant AS SELECT 1; ALTER TABLE items ADD weight int";
+    let writer = begin_write(&deployment, ddl).await;
+    let checks = ["TABLE staging.constant", "SELECT weight FROM items WHERE id = 1"];
+    let observers = join_all(checks.map(|_| deployment.connect("frontend-0"))).await;
+    deployment.send_signal("ingest", libc::SIGSTOP);
+    let deadline = commit_with_unknown_outcome(&writer).await.unwrap();
+    for (observer, check) in observers.iter().zip(checks) {
+        assert_waits(observer, &format!("{check} AS OF {deadline}")).await;
+        assert_waits(observer, &format!("COPY ({check} AS OF mz_now() + 11000) TO STDOUT")).await;
+    }
+    assert_eq!(query_error(&observers[0], "TABLE staging.constant AS OF mz_now()").await.0, "42P01");
+    let row_counts = join_all(
+        observers
+            .iter()
+            .zip(checks)
+            .map(async |(observer, check)| query_rows(observer, &format!("{check} AS OF {deadline}")).await.len()),
+    );
+    let (row_counts, ()) = tokio::join!(row_counts, async {
+        assert_waits(&writer, "SELECT mz_now()").await;
+        deployment.send_signal("ingest", libc::SIGCONT);
+    });
+    assert_eq!(row_counts, [1, 1]);
+    assert_eq!(query_error(&writer, "TABLE missing AS OF mz_now() + 100").await.0, "42P01");
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use crate::fencing::old_directories::{LOST_CUTS, copy_directories};
 
 pub const WAITING_FOR_WITNESSES: &str = "nothing is published until a majority of the witnesses";
 
-async fn wait_for_status(deployment: &Deployment, expected: &str) {
+pub async fn wait_for_status(deployment: &Deployment, expected: &str) {
     wait_until(async || {
         let text = String::from_utf8(deployment.run_tool("compute-0", &["status"]).await.stdout).unwrap();
         text.contains(expected).then_some(()).ok_or(text)
