@@ -15,6 +15,8 @@ use tidemark_runtime::{
 
 use crate::node::{fetch_identity, read_stored_identity, share_epochs};
 
+/// How long a tool waits for witnesses that may be starting.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// The default data directory of `tidemark up`.
 pub const DEFAULT_DATA_DIRECTORY: &str = "tidemark-data";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -132,8 +134,10 @@ impl TargetOptions {
         };
         let control = start_control(&network, &coordinator_addresses, Some(registration)).await?;
         // A new process has no catalog of an earlier cut, so it could read nothing before the next publication.
-        if let Some(message) = crate::witnesses::describe_wait(&control.describe_cluster().await?) {
-            anyhow::bail!("no read timestamp is being published. {message}");
+        let deadline = tokio::time::Instant::now() + WITNESS_TIMEOUT;
+        while let Some(message) = crate::witnesses::describe_wait(&control.describe_cluster().await?) {
+            anyhow::ensure!(tokio::time::Instant::now() < deadline, "no read timestamp is being published. {message}");
+            tokio::time::sleep(WITNESS_TIMEOUT / 100).await;
         }
         let data_directory = self.data_dir.clone();
         Ok(NodeContext { name: name.into(), data_directory, deployment_id, deployment_identity, network, control })

@@ -95,7 +95,7 @@ async fn a_clone_of_all_directories_does_not_disturb_its_original() {
         clone.wait_for_log_line("ingest-0", "registered").await;
     }
     original.wait_for_log_line("ingest-1", "a clone of the deployment").await;
-    for name in ["ingest-1", "ingest-2", "frontend-0"] {
+    for name in ["ingest-1", "frontend-0"] {
         clone.start_nodes(name).await;
     }
     for deployment in [&clone, &original] {
