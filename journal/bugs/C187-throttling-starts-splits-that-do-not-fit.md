@@ -1,6 +1,6 @@
 # C187: throttling starts splits for which the workers have no cores
 
-**Found by** a tester of the reconciler and of backpressure. It is open. Other programs used the same cores, which the reconciler does not count.
+**Found by** a tester of the reconciler and of backpressure. Other programs used the same cores, which the reconciler does not count.
 
 **How it shows.** Two workers have one core and one join view each. The write rate steps to about 0.65 cores per view.
 
@@ -12,4 +12,10 @@
 
 **Cause.** `Review::find_cause` counts every view that throttles a table as overloaded, whatever its cost. Such a split need not fit beside the old generation.
 
-**Possible fix, untested.** Give a view that only throttles the reserved share for snapshots, but require cores for both generations: its reads still succeed.
+**Fix.** Throttling no longer makes a view overloaded; only its own cost and lag do. The split of a view that merely throttles is optional, so it waits for
+spare cores, and writers stay throttled meanwhile. Giving it the reserved share for snapshots, while requiring cores for both generations, was not tried.
+
+**Test.** The suite has none: the case needs pinned cores and two minutes. Side by side, the longest gap was 55 s with the rule and 1.9 s before backpressure.
+
+**Still open.** In one run with the fix, both splits waited for 40 s. Then one started as `overload` by its cost and lag, and the longest gap was 9.6 s.
+Other programs shared the cores, so the run does not show how much of that gap the split caused.

@@ -12,7 +12,6 @@ use tidemark_protocol::operation::Cause;
 use tidemark_repr::{CollectionId, Stage, Timestamp};
 use tidemark_timeline::{Compaction, FrontierMerger, HoldKind};
 
-use crate::backpressure::Backpressure;
 use crate::loads::{Period, ViewLoads};
 use crate::partition_count::{CountPolicy, choose_first_count, is_skewed};
 use crate::placement::{CATCH_UP_MARGIN_MS, WorkerHealth};
@@ -37,7 +36,6 @@ pub(crate) struct Review<'a, Health> {
     pub metadata: &'a Metadata,
     pub health: &'a Health,
     pub loads: &'a ViewLoads,
-    pub backpressure: &'a Backpressure,
     pub compaction: &'a Compaction,
     pub frontiers: &'a FrontierMerger,
     /// The number of replicas of a new log.
@@ -245,8 +243,7 @@ impl<Health: WorkerHealth> Review<'_, Health> {
         // A cheaper view is behind because its inputs or its worker are, and snapshots would add to their load.
         let min_millicores =
             if self.is_behind(item.id, newest) { OVERLOAD_MILLICORES / 2 } else { OVERLOAD_MILLICORES };
-        let is_overloaded =
-            self.backpressure.is_throttling(item.id) || costs.iter().any(|cost| cost.millicores >= min_millicores);
+        let is_overloaded = costs.iter().any(|cost| cost.millicores >= min_millicores);
         if is_overloaded && shape.range_count >= range_count {
             Cause::Overload
         } else if is_fixed && shape.range_count != range_count {

@@ -364,7 +364,6 @@ impl Leader {
             health: &health,
             loads: &self.loads,
             compaction: &self.compaction,
-            backpressure: &self.backpressure,
             frontiers: &self.frontiers,
             log_replica_count: self.config.log_replicas.into(),
             last_cut: state.last_cut,

@@ -51,7 +51,11 @@ impl SnapshotStart {
             let (earliest, present) = (self.as_of.max(admission.min_as_of), admission.published);
             // The inputs have pinned the time of a transaction too, and a replica from then on need not wait for its end.
             let held_time = view.worker.control.get_compaction().find_first_snapshot(earliest..present);
-            self.as_of = held_time.unwrap_or(present).max(earliest);
+            let recent = present.saturating_sub(view.worker.config.rebuild_lookback.as_millis() as u64);
+            // A transaction before the lookback would leave the default history while this replica waits for that hold, and
+            // the next replica of a rolling restart could not start at it.
+            let start = held_time.unwrap_or(present);
+            self.as_of = if start < recent { earliest } else { start.max(earliest) };
             view.report_hydrating(self.as_of);
         }
         view.is_awaiting_admission.store(false, Ordering::Relaxed);

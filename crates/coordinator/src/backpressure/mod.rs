@@ -212,11 +212,6 @@ impl Backpressure {
         }));
     }
 
-    /// Returns whether `view` is among the causes of a limit.
-    pub(crate) fn is_throttling(&self, view: CollectionId) -> bool {
-        self.tables.values().any(|table| table.throttle.get_limit().is_some() && table.causes.contains(&view))
-    }
-
     pub(crate) fn describe_throttles(&self, now_ms: u64) -> Vec<ThrottleDescription> {
         let describe_table = |(id, table): (&CollectionId, &TableState)| {
             table.throttle.get_limit().map(|limit| ThrottleDescription {

@@ -139,9 +139,11 @@ async fn a_restarted_worker_is_not_ready_while_only_its_peer_has_a_held_time() {
 
 #[tokio::test]
 async fn a_transaction_within_the_default_history_survives_a_rolling_restart() {
-    let (cluster, client) = start_cluster("100s", &["--replication-factor=2"]).await;
+    let (cluster, client) =
+        start_cluster("1h", &["--replication-factor=2", "--set=compute.hold-wait-timeout=1h"]).await;
     let transaction = begin_transaction(&cluster, &client).await;
-    wait_for_timeline(&client, 2000).await;
+    // A replica of a younger view starts at its creation, not at the present.
+    wait_for_timeline(&client, 6000).await;
     for name in ["compute-0", "compute-1"] {
         restart_node(&cluster, name).await.wait_for_response("/readyz", 200, "ready").await;
     }
