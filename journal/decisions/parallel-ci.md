@@ -36,5 +36,7 @@ All figures are from a machine with other builds and tests on it.
 - `cargo test --no-run` does not build `tidemark-checker`. The sequential script got it from a later `cargo build` by accident.
 - `opt-level = 0` rebuilds in 1.7 CPU-minutes instead of 5.4 after a change of the catalog, but the demo's servers then need 8.2 cores instead of 3.9.
   The tests would not pass on two cores.
+- The repeated run of seed 0 had another trace. Six runs with the hash of each poll differed first in one poll of a frontend. The new cache of rewound
+  catalogs had `quick_cache`'s default hasher, which is seeded from an address, and a shard count from the number of cores. Both are now explicit.
 - At a load average of 190, `a_subscriber_that_stops_reading…` outlasted the idle timeout of its transaction, which it now disables.
   `each_statement_of_a_string_has_its_own_timeout` failed too, and still calibrates on elapsed time.

@@ -3,18 +3,24 @@
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, UnitWeighter};
 use tidemark_catalog::Catalog;
 use tidemark_repr::Timestamp;
+use tidemark_repr::hash::RandomState;
 
 /// A rewound catalog shares all unchanged objects with the current one.
 const MAX_CATALOG_COUNT: usize = 32;
 
 /// Saves undoing the later versions for each read. Plans also recognize a shared catalog by its address.
-pub struct RewoundCatalogs(Cache<(u64, Timestamp), Arc<Catalog>>);
+pub struct RewoundCatalogs(Cache<(u64, Timestamp), Arc<Catalog>, UnitWeighter, RandomState>);
 
 impl Default for RewoundCatalogs {
     fn default() -> Self {
-        Self(Cache::new(MAX_CATALOG_COUNT))
+        // The default hasher depends on addresses and the default shard count on the cores, so no seed would repeat.
+        let mut options = OptionsBuilder::new();
+        options.shards(1).estimated_items_capacity(MAX_CATALOG_COUNT).weight_capacity(MAX_CATALOG_COUNT as u64);
+        let options = options.build().expect("both capacities are set");
+        Self(Cache::with_options(options, UnitWeighter, RandomState::default(), Default::default()))
     }
 }
 

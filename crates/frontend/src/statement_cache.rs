@@ -25,7 +25,7 @@ pub const MAX_CACHED_TEXT_BYTES: usize = 16 << 10;
 /// The statements of one SQL string.
 pub type Script = Arc<[Arc<Parsed>]>;
 
-type Entries = quick_cache::sync::Cache<Arc<str>, Entry, EntryWeighter>;
+type Entries = quick_cache::sync::Cache<Arc<str>, Entry, EntryWeighter, tidemark_repr::hash::RandomState>;
 
 #[derive(Clone)]
 struct Entry {
