@@ -127,7 +127,7 @@ impl Catalog {
     }
 
     /// Fails with 42501 if the owner of `root`, or of a view below it, may not select from an input of that view, or if
-    /// one of those views has been replaced and `user` could not read `root` before.
+    /// one of those views has been replaced, and before that `user` could not read `root` or an owner could not read it.
     fn check_view_definitions(&self, user: &str, root: &Item) -> SqlResult<()> {
         let current = self.get_current();
         let (mut pending, mut visited) = (vec![root], BTreeSet::new());
@@ -145,6 +145,10 @@ impl Catalog {
                     Some(input) => current.check_view_input(successor, input)?,
                     None if current.has_ownership(&successor.owner, &input.owner) => {}
                     None => return Err(build_dropped_error(input)),
+                }
+                // A grant on the successor of a replaced `input` does not cover the earlier definition.
+                if current.get_item(input.id).is_none() {
+                    self.check_view_input(view, input)?;
                 }
                 pending.extend(visited.insert(input.id).then_some(input.as_ref()));
             }

@@ -105,3 +105,30 @@ fn the_history_keeps_no_former_password() {
     let contents = format!("{:?}", session.catalog);
     assert!(contents.contains("present") && !contents.contains("former"));
 }
+
+#[test]
+fn a_later_grant_to_a_view_owner_does_not_cover_a_replaced_input() {
+    for is_revoked in [false, true] {
+        let mut session = Session::new();
+        let mut execute_as = |user: &str, text: &str| {
+            session.context.user = session.catalog.identify_role(user).unwrap();
+            session.execute(text).unwrap();
+            session.catalog.get_change_timestamp()
+        };
+        let schema = "CREATE ROLE clerk; CREATE SCHEMA back; GRANT ALL ON SCHEMA back TO clerk;
+            CREATE TABLE back.rates (price int); CREATE VIEW back.quotes AS TABLE back.rates";
+        let grant = "GRANT SELECT ON back.quotes TO clerk";
+        execute_as("postgres", &format!("{schema}; {grant}"));
+        let mut timestamp = execute_as("clerk", "CREATE VIEW back.report AS TABLE back.quotes");
+        if is_revoked {
+            timestamp = execute_as("postgres", "REVOKE SELECT ON back.quotes FROM clerk");
+        }
+        execute_as("clerk", "CREATE OR REPLACE VIEW back.report AS SELECT 0 AS price");
+        execute_as("postgres", &format!("CREATE OR REPLACE VIEW back.quotes AS SELECT 0 AS price; {grant}"));
+        for query in ["TABLE quotes", "TABLE report"] {
+            let result = format_plan(&session.catalog.rewind_to(timestamp), query, Some(timestamp));
+            let state = result.err().map(|error| error.state.to_string());
+            assert_eq!(state.as_deref(), is_revoked.then_some("42501"), "{query}");
+        }
+    }
+}
