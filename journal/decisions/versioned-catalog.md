@@ -47,8 +47,14 @@ because those belong to the current catalog.
 The checker's `Migrator` session commits random DDL with rows and reads earlier states. Its first version failed 1 of 26 seeds without an error from the server:
 that seed multiplied its pause by 200, to a mean of 22 s, and every session must succeed once in 20 s. The pause is no longer scaled.
 
+The test of compaction first failed, because an evicted view stayed readable. The wrong guess was that its own reads held that time. The frontend's cache of rewound
+catalogs was keyed by the catalog version, which a compaction does not change. Its answers were right, but depended on the frontend.
+
 ## Not built
 
 - A subscription across a replaced view ends. Emitting the difference belongs to replacing views in place.
 - `AS OF $1` cannot name a relation that no longer exists, because `Parse` must fix the parameter types before it knows the time.
 - `Mentions` was listed among the read sets. It is the lexical scan with which `SHOW CREATE` and the upgrade from format 1 work, so it stays, as `ReferencedNames`.
+- Stored definitions still name their inputs, and inputs still have lower identifiers than their readers. A rename needs item and column identifiers in `ViewInput`, a rewritten text
+  for `SHOW CREATE` and `pg_get_viewdef`, and a time of the last rename in `Item`, because the check of evicted times assumes that a live item has always had its name.
+- The costs at the present and of DDL are argued above, and were not measured.

@@ -12,7 +12,7 @@ use tidemark_repr::hash::RandomState;
 const MAX_CATALOG_COUNT: usize = 32;
 
 /// Saves undoing the later versions for each read. Plans also recognize a shared catalog by its address.
-pub struct RewoundCatalogs(Cache<(u64, Timestamp), Arc<Catalog>, UnitWeighter, RandomState>);
+pub struct RewoundCatalogs(Cache<(u64, Timestamp, Timestamp), Arc<Catalog>, UnitWeighter, RandomState>);
 
 impl Default for RewoundCatalogs {
     fn default() -> Self {
@@ -30,7 +30,9 @@ impl RewoundCatalogs {
         if timestamp >= committed.get_change_timestamp() {
             return None;
         }
-        let key = (committed.get_version(), committed.find_equivalent_timestamp(timestamp));
+        // A compaction keeps the version. Without the since, a cached catalog would still answer for evicted times.
+        let key =
+            (committed.get_version(), committed.get_history_since(), committed.find_equivalent_timestamp(timestamp));
         self.0.get(&key).or_else(|| {
             let catalog = Arc::new(committed.rewind_to(timestamp));
             self.0.insert(key, catalog.clone());
