@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use futures::future::try_join_all;
+use futures::future::{LocalBoxFuture, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Injector;
@@ -22,6 +22,10 @@ const EXPENSIVE_JOIN: &str =
 /// The pause of each writer. It keeps the overload to a few times the capacity.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(150);
 const NORMAL_PAUSE: Duration = Duration::from_secs(1);
+/// After this long, writers that exceed the capacity by a tenth have built a backlog of [`MAX_VIEW_DELAY`].
+const OVERLOAD_DURATION: Duration = Duration::from_secs(20);
+/// A limit starts above a delay of 12 intervals between cuts, which is at most 1.5 s. The rest is for the read.
+const MAX_VIEW_DELAY: Duration = Duration::from_secs(2);
 /// An unused limit ends 2 s after its backlog.
 const LIMIT_END_TIMEOUT: Duration = Duration::from_secs(15);
 const THROTTLES_SQL: &str = "SELECT count(*) FROM tidemark.throttles WHERE name = 'overloaded'";
@@ -42,8 +46,31 @@ impl Injector<'_> {
         }
     }
 
-    /// Checks that the table is throttled, that its backlog drains while the writers continue, that every write commits
-    /// exactly once, and that the limit ends under a light load.
+    /// Returns once a limit has drained the backlog, or the views keep up with `commit_count` after [`OVERLOAD_DURATION`].
+    ///
+    /// The first does not occur in every configuration. Pacing or `--max-uncut-bytes` can keep the writers below the
+    /// capacity without a limit, and at a long `--tick` a limit tolerates a greater backlog.
+    async fn wait_for_bounded_backlog(&self, commit_count: &Cell<i64>) -> anyhow::Result<i64> {
+        let drained_sql = format!("{THROTTLES_SQL} AND duration_ms > 2000 AND backlog_rows < {}", WRITER_COUNT / 4);
+        let wait_for_current_views = async || {
+            sleep(OVERLOAD_DURATION).await;
+            let sql = "SELECT least(a.count, b.count) FROM overloaded_first a, overloaded_second b";
+            loop {
+                let expected = commit_count.get();
+                if let Ok(result) = timeout(MAX_VIEW_DELAY, self.query_until(sql, |count| count >= expected)).await {
+                    return result;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.query_until(&drained_sql, |count| count == 2) => result,
+            result = wait_for_current_views() => result,
+        }
+    }
+
+    /// Checks that the backlog is bounded while the writers continue, that every write commits exactly once, and that the
+    /// limit ends under a light load.
     pub(super) async fn overload_views(&self) -> anyhow::Result<()> {
         let connection = &self.workload.connect(0, RECOVERY_TIMEOUT).await?;
         connection.execute_sql("CREATE TABLE overloaded (cost int)").await?;
@@ -67,21 +94,22 @@ impl Injector<'_> {
             }
             anyhow::Ok(())
         };
-        let stop_at_count = async |sql: &str, expected, max_wait, failure| {
-            let result = timeout(max_wait, self.query_until(sql, |count| count == expected)).await;
+        let stop_after = async |condition: LocalBoxFuture<'_, anyhow::Result<i64>>, max_wait, failure| {
+            let result = timeout(max_wait, condition).await;
             is_stopped.set(true);
             result.context(failure)?
         };
-        let drained_sql = format!("{THROTTLES_SQL} AND duration_ms > 2000 AND backlog_rows < {}", WRITER_COUNT / 4);
         let writers = try_join_all((0..WRITER_COUNT).map(|index| write_rows(index, cost, OVERLOAD_PAUSE)));
+        let bounded_backlog = Box::pin(self.wait_for_bounded_backlog(commit_count));
         tokio::try_join!(
             writers,
-            stop_at_count(&drained_sql, 2, RECOVERY_TIMEOUT, "no limit drains the backlog of overloaded views")
+            stop_after(bounded_backlog, RECOVERY_TIMEOUT, "no limit drains the backlog of overloaded views")
         )?;
         is_stopped.set(false);
+        let limit_end = Box::pin(self.query_until(THROTTLES_SQL, |count| count == 0));
         tokio::try_join!(
             write_rows(0, 0, NORMAL_PAUSE),
-            stop_at_count(THROTTLES_SQL, 0, LIMIT_END_TIMEOUT, "a limit outlasts its overload")
+            stop_after(limit_end, LIMIT_END_TIMEOUT, "a limit outlasts its overload")
         )?;
         let row_count = connection.query_integer("TABLE overloaded_first").await?;
         ensure!(row_count == commit_count.get(), "{} throttled commits wrote {row_count} rows", commit_count.get());
