@@ -1,6 +1,6 @@
 # C180: intermittent lag leaves a drain one review in 20 s
 
-**Found by** reading the reconciler, and confirmed with the leader's test harness.
+**Found by** reading the reconciler. Its test was not run without the fix.
 
 **How it showed.** One replica is late for 0.5 s in every 1.5 s, as under periodic bulk writes. Moves whose snapshots run one at a time then start once in 20 s.
 On real processes with a table of 60 MB, a drain of 30 replicas still ended after 27 s.

@@ -1,6 +1,6 @@
 # C181: `SET (PARTITIONS)` of an overloaded view waits for ever
 
-**Found by** reading the reconciler, and confirmed with the leader's test harness.
+**Found by** reading the reconciler. Its test was not run without the fix.
 
 **How it showed.** A view needs 1.2 cores, and the second worker uses 65 % of its core. The automatic split waits for `cpu`, as designed. The user sets `PARTITIONS = 2`,
 and nothing changes. a32ec70 applied the option, and the reconciler applied it to any cheaper view.
