@@ -55,7 +55,7 @@ run_tests() {
 
 # The tests that need PostgreSQL, a browser, user namespaces or other languages' drivers.
 run_external_tests() {
-    tests/clients/run --skip rewrite_a_large_table
+    tests/clients/run --skip rewrite_a_large_table --test-threads $((($(nproc) + 1) / 2))
     cargo test --workspace --locked --test postgres -- --ignored
 }
 
@@ -71,12 +71,12 @@ run_simulator() {
 }
 
 detect_simulated_bugs() {
-    cargo simulate planted
+    nice cargo simulate planted
 }
 
 # The simulator covers every planted bug. One on real processes shows that the ordinary binary lacks them.
 detect_planted_bug() {
-    nice cargo build --quiet --locked --target-dir target/planted --features planted-bugs
+    cargo build --quiet --locked --target-dir target/planted --features planted-bugs
     target/debug/tidemark-checker planted --binary "$BINARY" --planted-binary target/planted/debug/tidemark --bug skipped-validation
 }
 

@@ -21,7 +21,7 @@ All figures are from a machine with other builds and tests on it.
 ## Decisions
 
 - **One end-to-end binary.** The directories became modules, so no test changed. `cargo nextest` would also overlap the unit tests of the other
-  crates, but they take about 80 s in a lane that is not the longest, and the README's command would need another installation.
+  crates, but they take only about 80 s, and the README's command would need another installation.
 - **Reserved cores.** The simulator saturates what it gets, and tests on real processes have timeouts. An idle scheduling class for the simulator
   was not tried. For a build it failed: at idle priority beside the tests, the binary with planted bugs took 8 minutes.
 - **One fault history, not three shorter ones.** Three would end sooner, but need three times the cores, and would lose what only an old
@@ -38,5 +38,8 @@ All figures are from a machine with other builds and tests on it.
   The tests would not pass on two cores.
 - The repeated run of seed 0 had another trace. Six runs with the hash of each poll differed first in one poll of a frontend. The new cache of rewound
   catalogs had `quick_cache`'s default hasher, which is seeded from an address, and a shard count from the number of cores. Both are now explicit.
+- The known issues and the ignored tests first ran beside the other tests, which put 32 clusters on 14 cores. In the same 30 s, a fault test could not start
+  and a restore got 40003. The long fault schedule on its own cores had no slow checkpoint then, so the first guess, a stalled disk, was wrong. Those steps
+  now follow the tests, and the fault tests run one cluster per four cores. Before the merge, their nine clusters had the 32 cores to themselves.
 - At a load average of 190, `a_subscriber_that_stops_reading…` outlasted the idle timeout of its transaction, which it now disables.
   `each_statement_of_a_string_has_its_own_timeout` failed too, and still calibrates on elapsed time.

@@ -1,18 +1,26 @@
 //! The short fault suite: real processes under load, with every history checked.
 //! `tidemark-checker faults` runs the long one; see docs/internals/fault-testing.md.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use tidemark_checker::harness::schedule::FaultKind::{self, *};
 use tidemark_checker::harness::schedule::Target::{self, *};
 use tidemark_checker::harness::schedule::{Fault, Step, add_repartitioning, generate_schedule};
 use tidemark_checker::harness::{RunOptions, run_schedule};
+use tokio::sync::Semaphore;
 
 const SEED: u64 = 1;
 /// Longer than an election.
 const FAULT_DURATION: Duration = Duration::from_secs(1);
+/// A cluster under the checker's load keeps about this many cores busy.
+const CORES_PER_CLUSTER: usize = 4;
+
+static CLUSTER_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_CLUSTER)));
 
 async fn check_schedule(schedule: &[Step]) {
+    let _permit = CLUSTER_PERMITS.acquire().await.unwrap();
     let result = run_schedule(&RunOptions::new(crate::common::get_binary_path(), SEED), schedule).await.unwrap();
     assert!(result.report.violations.is_empty(), "{result}");
     assert_eq!(result.steps.len(), schedule.len());
