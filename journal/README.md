@@ -8,15 +8,18 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 
 ## Decisions
 
+- [Backpressure per table](decisions/backpressure.md)
 - [Backup and restore](decisions/backup.md)
 - [Benchmark runs before a32ec70](decisions/benchmark-runs.md)
 - [Large COPY input and large subscription snapshots](decisions/bulk-rows.md)
 - [Validating the catalog at commit](decisions/catalog-validation.md)
 - [Checking where features meet](decisions/checking-feature-intersections.md)
 - [Commits that read the clock](decisions/clock-reads.md)
+- [Columnar batches](decisions/columnar-batches.md)
 - [Consensus: the write-ahead log and the rejoin rule](decisions/consensus.md)
 - [The control plane: state-based reports, commands that state results, deadlines instead of aborts](decisions/control-plane.md)
 - [One rule for copies, and which read paths stay](decisions/copy-selection.md)
+- [The cost of the fixes for data loss](decisions/cost-of-the-loss-fixes.md)
 - [The CPU time per change](decisions/cost-per-change.md)
 - [The cost of a view per cut](decisions/cost-per-view.md)
 - [Work quotas and one CPU pool](decisions/cpu-pool.md)
@@ -36,6 +39,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Float functions that give one result on every machine](decisions/float-functions.md)
 - [A limit on the memory of a whole frontend](decisions/frontend-memory.md)
 - [The frontier flood](decisions/frontier-flood.md)
+- [Freezing the stored types of the coordinators](decisions/frozen-stored-types.md)
 - [Comparing functions with PostgreSQL on generated values](decisions/function-differential.md)
 - [Errors for rows that PostgreSQL never evaluates](decisions/guarded-errors.md)
 - [Headroom on one machine](decisions/headroom.md)
@@ -60,6 +64,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [When an oracle round starts](decisions/oracle-rounds.md)
 - [Pacing the oracle](decisions/pacing.md)
 - [Packed rows, and versions that scans skip](decisions/packed-store.md)
+- [Parallel CI](decisions/parallel-ci.md)
 - [Computing a large snapshot](decisions/parallel-snapshots.md)
 - [Upserts that omit columns](decisions/partial-upserts.md)
 - [A cache of partitions in the frontend](decisions/partition-cache.md)
@@ -69,12 +74,15 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Keeping a stale mode with its client in a transaction pool](decisions/pooled-isolation.md)
 - [Reads in one round trip](decisions/prefetches.md)
 - [One-shot query execution](decisions/query-execution.md)
+- [One reconciler for splits, moves and rebuilds](decisions/reconciler.md)
 - [Reconnect storms](decisions/reconnect-storms.md)
 - [Regular expressions](decisions/regular-expressions.md)
 - [Rebuilding a view: the present first](decisions/rehydration.md)
 - [Limits that failed only over time](decisions/resource-limits.md)
 - [Restores that survive disturbances](decisions/restore.md)
 - [Restoring the checks that had become less strict](decisions/restored-checks.md)
+- [Resume tokens](decisions/resume-tokens.md)
+- [Retained history waits or stores an error](decisions/retained-history-waits.md)
 - [Ending a subscription when its privileges end](decisions/revocation.md)
 - [Role identity, view owners and values in errors](decisions/role-identity.md)
 - [Row order in a system of multisets](decisions/row-order.md)
@@ -88,6 +96,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [The simulator](decisions/simulator.md)
 - [Moving leadership away from a slow or unreachable leader](decisions/slow-leaders.md)
 - [Error 72000 on a first statement](decisions/snapshot-retries.md)
+- [Snapshots at the present](decisions/snapshots-at-the-present.md)
 - [The parser: `sqlparser` or our own](decisions/sql-parser.md)
 - [Binding stored definitions again](decisions/stored-definitions.md)
 - [Fan-out of a table to hundreds of filtered views](decisions/stream-fanout.md)
@@ -98,14 +107,18 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [The source of time zone rules](decisions/time-zone-data.md)
 - [Telling a torn tail from corruption](decisions/torn-tails.md)
 - [Mistakes that leave little or no evidence](decisions/undecidable-mistakes.md)
+- [Unknown outcomes: deadlines exist only on the timeline](decisions/unknown-outcomes.md)
 - [Unprepared reads](decisions/unprepared-reads.md)
 - [Stored materialized views after an upgrade, and positions that a history does not contain](decisions/upgrade-of-stored-views.md)
 - [Rows, numbers and accumulators](decisions/values-and-expressions.md)
+- [A catalog with versions](decisions/versioned-catalog.md)
 - [A view's error is part of its state](decisions/view-errors.md)
 - [Partition counts and placement](decisions/view-placement.md)
 - [Scheduling the views of one worker](decisions/view-scheduling.md)
 - [Numerics beyond 38 digits](decisions/wide-numerics.md)
 - [The wire loop, pipelines and plan sharing](decisions/wire-protocol.md)
+- [No publication without a majority of the witnesses](decisions/witness-quorum.md)
+- [Three classes of work, and large timestamps in chunks](decisions/work-classes.md)
 - [The write protocol: validation, retries and aborts](decisions/write-protocol.md)
 - [Writes in fewer trips](decisions/write-trips.md)
 
@@ -239,6 +252,16 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C153: CASE does not guard a volatile plan that two references share](bugs/C153-case-does-not-guard-shared-plan.md)
 - [C154: a correlated WITH query that reads another one scans its table](bugs/C154-chained-with-scans-table.md)
 - [C155: the first view of a new deployment finds no cluster](bugs/C155-first-view-finds-no-cluster.md)
+- [C170: the loss of a host without any log stops all writes](bugs/C170-tiebreaker-on-the-host-without-logs.md)
+- [C171: a dead ingest worker displaces the running tiebreaker](bugs/C171-dead-worker-displaces-the-tiebreaker.md)
+- [C180: intermittent lag leaves a drain one review in 20 s](bugs/C180-intermittent-lag-starves-drains.md)
+- [C181: `SET (PARTITIONS)` of an overloaded view waits for ever](bugs/C181-partitions-option-waits-for-ever.md)
+- [C182: an ingest worker reports free memory while it loads its logs](bugs/C182-recovering-workers-report-free-memory.md)
+- [C183: an ingest worker needs more memory to restart than to run](bugs/C183-recovery-exceeds-steady-memory.md)
+- [C184: a drain waits for a view that is overloaded or never hydrates](bugs/C184-slow-view-blocks-drain.md)
+- [C185: a short stall of a compute worker ends the throttling of an overloaded table](bugs/C185-stall-ends-throttling.md)
+- [C186: a rolling restart waits for a transaction that a32ec70 did not wait for](bugs/C186-rolling-restart-waits-for-transaction.md)
+- [C187: throttling starts splits for which the workers have no cores](bugs/C187-throttling-starts-splits-that-do-not-fit.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -277,6 +300,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D38: a drain ends, and a replica is ready, before that replica can recover from its disk](bugs/D38-retirement-before-the-successors-checkpoint.md)
 - [D41: psql's `\copy` of a UTF-16 file succeeds and loads nothing](bugs/D41-truncated-utf16-loads-no-rows.md)
 - [D42: a damaged spill file leaves a gap in a view's retained history](bugs/D42-damaged-spill-loses-retained-history.md)
+- [D50: full followers stop all tables while a retained view is down](bugs/D50-full-followers-stop-all-tables.md)
+- [D51: the errors of a partitioned view become gaps](bugs/D51-stage-errors-become-gaps.md)
 - [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
 - [K2: damage to the last fsynced batch passes for a torn tail](bugs/K2-damaged-last-batch.md)
 - [K3: a forced rejoin of a coordinator on a rolled-back disk loses cuts](bugs/K3-forced-rejoin-on-an-old-disk.md)
@@ -310,6 +335,13 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [K31: nothing limits a node's total memory](bugs/K31-no-total-memory-limit.md)
 - [K32: logs stay after their tables are dropped](bugs/K32-logs-are-never-removed.md)
 - [K33: upserts of different columns build a row of nearly 32 MiB](bugs/K33-row-above-the-limit.md)
+- [N1: a write appears after its deadline has passed by every clock](bugs/N1-unpublished-cut-outlives-its-deadline.md)
+- [N2: a backup succeeds without the history of a view](bugs/N2-backup-lacks-view-history.md)
+- [N3: the default quota deletes retained history](bugs/N3-quota-deletes-retained-history.md)
+- [N4: another local user backs up all rows](bugs/N4-local-user-copies-all-rows.md)
+- [N5: stored views keep plans that are known to be wrong or to leak](bugs/N5-stored-plans-outlive-their-fixes.md)
+- [N6: a password that an earlier release removed is still valid](bugs/N6-removed-password-stays-valid.md)
+- [N7: a node that missed 1,024 elections vouches for any leader](bugs/N7-missed-elections.md)
 - [W1: `ORDER BY ... LIMIT` returns other rows once an index exists](bugs/W1-fixed-sort-column.md)
 - [W2: the plan cache changes the rows of `ROLLUP`, `CUBE` and `GROUPING SETS`](bugs/W2-literal-template-and-grouping-sets.md)
 - [W3: a parameter that is used with two types is truncated](bugs/W3-shared-parameter-is-truncated.md)
@@ -384,6 +416,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W93: stored views with COLLATE sort keys or ROW group keys fail or change their rows](bugs/W93-stored-views-with-earlier-keys.md)
 - [W98: each reference to a correlated WITH query evaluates its nested volatile WITH query again](bugs/W98-nested-with-query-repeats-volatile-call.md)
 - [W99: a slow clock that is corrected during an outage moves the timeline ahead](bugs/W99-corrected-clock-moves-timeline-ahead.md)
+- [W120: the check of an unknown outcome reports a missing table, which then appears](bugs/W120-check-of-unknown-ddl-fails-early.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
@@ -398,3 +431,9 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [X12: an index belongs to its creator](bugs/X12-index-belongs-to-its-creator.md)
 - [X13: an owner runs DDL without privileges on the schema](bugs/X13-ddl-without-schema-privileges.md)
 - [X14: CREATE OR REPLACE VIEW requires USAGE on the schema](bugs/X14-replacing-a-view-requires-usage.md)
+- [X20: a comparison of two hidden values shows in the duration](bugs/X20-comparison-of-two-hidden-values.md)
+- [X21: nodes and commands dial the ports of any local user](bugs/X21-dialer-trusts-any-listener.md)
+- [The available memory of a cgroup is overestimated](bugs/cgroup-memory-is-overestimated.md)
+- [An unreadable log entry gives a result that openraft forbids](bugs/empty-read-violates-raft-contract.md)
+- [A file size limit ends the node](bugs/file-size-limit-ends-node.md)
+- [The timeout of a leadership transfer is scaled twice](bugs/transfer-timeout-is-scaled-twice.md)

@@ -819,3 +819,38 @@ The frontend's cost of planning and executing, without the wire protocol, the ne
 
 These are medians of three runs of `cargo run --release -p tidemark-query --example dashboard_cost` on a shared 32-core AMD EPYC
 virtual machine.
+
+## Summary of headroom and disturbances
+
+```sh
+benchmarks/sweep.py --workload='--seconds=10 --warmup-seconds=4' -- target/release/tidemark OPTION
+```
+
+Each row changes `host` with rollups, at `71aec42`, where the undisturbed dashboard p99 is 2.5 to 3.0 ms. The scenarios run for 20 s; the last three
+have 4,000 sessions and 800 subscribers. A single figure is one run.
+
+| Option | Dashboard p99 in ms |
+|---|---|
+| `--reads-per-second=32000`, `48000`, `64000` | 6.2 to 47; 16; 69. The machine saturates at about 73,000 |
+| `--changes-per-second=400000` | 5.4 to 30, with a write p99 of 391 to 705 |
+| `--sessions=40000 --drivers=4`, with four frontends | 7.8 |
+| `--views=3000`, `4500` | 9.8; 121 |
+| `--scenario=lag-pause`: the worker of one view is paused, and 4,000 reads wait for it | 2.7 to 3.2 |
+| `--scenario=lag-query`: an expensive view lags on a shared worker | 3.3 to 3.8 |
+| `--scenario=scan`: a million rows are aggregated in a loop | 3.2 to 3.5 |
+| `--scenario=hydrate`: a join of two feeds is built in a loop | 3.3 to 3.6 |
+| `--scenario=reconnect`: all sessions reconnect every 10 s | 3.1 to 3.2, and 17 to 23 in that second. With TLS and passwords 6.1 to 18, and 38 to 46 |
+
+## Summary of other paths
+
+`benchmarks/other_paths.py target/release/tidemark`, at `b7a73a8`, with the default local cluster and one `psql` client.
+
+| Path | 500,000 rows | 5,000,000 rows |
+|---|---|---|
+| Unprepared `SELECT` by key, median | 0.49 to 0.55 ms | 0.47 to 1.27 ms |
+| Single-row `INSERT` under two views, median | 6.2 to 8.3 ms | 7.5 to 12.3 ms |
+| `COPY FROM`, 500,000 rows per statement | 0.34 to 0.37 s | 4.6 to 5.5 s |
+| `count(*)` of the table | 16 to 17 ms | 138 to 155 ms |
+| Creating a materialized aggregate, until it answers | 80 to 95 ms | 0.87 to 0.99 s |
+| The same for a join that keeps every row | 0.16 to 0.17 s | 2.4 to 2.9 s |
+| `SUBSCRIBE` snapshot of that join | 0.16 to 0.17 s | 1.8 to 2.1 s |
