@@ -40,18 +40,40 @@ For one lane of a join of two feeds, 192 MB in four ranges, they predict 1.0 s o
 | Two workers of one core at 0.65 cores | No dashboard for 40 s | No split starts; the longest gap is below 0.1 s |
 | An ingest worker dies beside three with 445 to 451 of 512 MiB | The others are killed repeatedly | None is killed; the longest gap is 0.2 s |
 
-`benchmarks/load_step.py` ran alternately on six cores of a busy machine, with 3 million rows. **Its latencies compare nothing.** Another cluster used two of those cores
-at times, and control runs without any split then had a dashboard p99 of 6.2 and 8.8 s at a32ec70, and of 4.8 to 7.8 s with the reconciler. Only the counts and the CPU time hold.
+`taskset -c 0-11 benchmarks/load_step.py target/release/tidemark --low-seconds 10 --high-seconds 45` ran three times per build, alternately, on an otherwise idle
+32-core AMD EPYC VM, with 6 million rows. No dashboard failed and no answer was wrong.
 
-| Step | Build | Moves | Splits done | Ingest cores of 2 | Admitted, in thousands | Dashboard p99 in s |
-|---|---|---|---|---|---|---|
-| 48,000 to 132,000 changes/s, 60 s | a32ec70 | 15 | 5 | 1.8 | 91 | 3.3 |
-| | Reconciler | 0 | 5 | 1.5 | 108 | 3.3 |
-| 36,000 to 96,000, 45 s | a32ec70 | 15, 12, 9 | 6, 5, 6 | 1.8, 1.8, 1.7 | 94, 79, 46 | 0.6, 17; in the third run 64 % failed |
-| | Reconciler | 0, 0, 0 | 2, 5, 1 | 1.1, 1.5, 1.0 | 95, 93, 89 | 5.2, 1.2, 8.2 |
+| Phase | Measure | a32ec70 | d851bc96 |
+|---|---|---|---|
+| 96,000 changes/s for 10 s, without warmup | Dashboard p99 in ms | 15.5, 21.1, 7.0 | 14.0, 9.3, 8.3 |
+| | Moves | 14, 13, 13 | 0, 0, 0 |
+| | Ingest cores of 4 | 1.6, 1.5, 1.4 | 0.8, 0.7, 0.8 |
+| | Compute cores | 2.9, 2.6, 2.5 | 1.3, 1.3, 1.3 |
+| 264,000 changes/s for 45 s, with 15 splits requested after 5 s | Dashboard p50 in ms | 1.31, 1.22, 1.32 | 1.38, 1.34, 1.50 |
+| | **Dashboard p99 in ms** | **510, 259, 487** | **721, 412, 401** |
+| | The same in the worst second from 5 to 30 s | 146, 224, 1,458 | 52, 32, 324 |
+| | The same in the worst second from 30 to 45 s | 4,522, 479, 489 | 901, 602, 655 |
+| | Write p99 of the worst second in ms | 4,227, 750, 1,122 | 848, 2,056, 2,671 |
+| | Admitted changes/s, in thousands | 248, 261, 261 | 261, 259, 252 |
+| | Moves | 5, 5, 5 | 0, 0, 0 |
+| | Splits done | 4, 7, 6 | 8, 8, 8 |
+| | Ingest cores of 4 | 3.7, 3.7, 3.7 | 3.3, 3.3, 3.3 |
+| | Compute cores | 4.4, 4.6, 4.5 | 4.7, 4.6, 4.7 |
 
-The first pair ran while the machine was quieter, before the corrections below: at 132,000 changes/s, a32ec70 had a p99 of 680 ms with 1.9 ingest cores, and the reconciler
-279 ms with 1.7. Without splits that load takes 0.83 cores.
+d851bc96 has the flow control too, so the differences are not the reconciler's alone. **It moves no replica and finishes more splits, but its p99 is no better.**
+The ingest workers reach 3.9 cores 5 s after the step at a32ec70, and 20 to 25 s after it at d851bc96. Between 30 and 35 s, every run of the latter has a second with a
+dashboard p50 of 274 to 358 ms. Its cause was not examined. a32ec70 did not collapse here, so these
+runs do not show whether the collapse on 39 machines is fixed. There was no control run without splits.
+
+Earlier runs used six cores of a busy machine and 3 million rows. Their latencies are omitted: another cluster used two of those cores at times, and control runs
+without any split then had a dashboard p99 of 4.8 to 8.8 s. Without splits, 132,000 changes/s took 0.83 ingest cores.
+
+| Step | Build | Moves | Splits done | Ingest cores of 2 | Admitted, in thousands |
+|---|---|---|---|---|---|
+| 48,000 to 132,000 changes/s, 60 s | a32ec70 | 15 | 5 | 1.8 | 91 |
+| | Reconciler | 0 | 5 | 1.5 | 108 |
+| 36,000 to 96,000, 45 s | a32ec70 | 15, 12, 9 | 6, 5, 6 | 1.8, 1.8, 1.7 | 94, 79, 46 |
+| | Reconciler | 0, 0, 0 | 2, 5, 1 | 1.1, 1.5, 1.0 | 95, 93, 89 |
 
 Requested splits still took the ingest workers to 1.9 cores in some windows. One operation may overshoot its share, and on two cores one scan is the whole rest.
 So admission alone does not protect dashboards there: the workers must also run snapshots behind streams.
