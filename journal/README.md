@@ -262,6 +262,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C185: a short stall of a compute worker ends the throttling of an overloaded table](bugs/C185-stall-ends-throttling.md)
 - [C186: a rolling restart waits for a transaction that a32ec70 did not wait for](bugs/C186-rolling-restart-waits-for-transaction.md)
 - [C187: throttling starts splits for which the workers have no cores](bugs/C187-throttling-starts-splits-that-do-not-fit.md)
+- [C190: an upgrade resolves a `regnamespace` constant again](bugs/C190-upgrade-resolves-schema-constant-again.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -433,6 +434,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [X14: CREATE OR REPLACE VIEW requires USAGE on the schema](bugs/X14-replacing-a-view-requires-usage.md)
 - [X20: a comparison of two hidden values shows in the duration](bugs/X20-comparison-of-two-hidden-values.md)
 - [X21: nodes and commands dial the ports of any local user](bugs/X21-dialer-trusts-any-listener.md)
+- [X40: a replaced definition is readable through another view](bugs/X40-replaced-view-readable-through-another-view.md)
 - [The available memory of a cgroup is overestimated](bugs/cgroup-memory-is-overestimated.md)
 - [An unreadable log entry gives a result that openraft forbids](bugs/empty-read-violates-raft-contract.md)
 - [A file size limit ends the node](bugs/file-size-limit-ends-node.md)
