@@ -263,6 +263,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C186: a rolling restart waits for a transaction that a32ec70 did not wait for](bugs/C186-rolling-restart-waits-for-transaction.md)
 - [C187: throttling starts splits for which the workers have no cores](bugs/C187-throttling-starts-splits-that-do-not-fit.md)
 - [C190: an upgrade resolves a `regnamespace` constant again](bugs/C190-upgrade-resolves-schema-constant-again.md)
+- [C200: the catalog's history fills a coordinator's small disk](bugs/C200-catalog-history-fills-a-small-disk.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)

@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 /// The reserve besides the largest snapshot. It covers manifests, segment headers, votes and a small first snapshot.
 const BASE_RESERVE_BYTES: u64 = 8 << 20;
+/// The part of [`BASE_RESERVE_BYTES`] that a coordinator's log may use. No other group on its host needs a first snapshot.
+const COORDINATOR_ALLOWANCE_BYTES: u64 = BASE_RESERVE_BYTES / 2;
 
 /// Shared by the replicas of a host, whose directories are taken to be on one file system.
 #[derive(Default)]
@@ -47,6 +49,12 @@ impl DiskSpace {
     pub fn measure_spare_bytes(&self, directory: &Path) -> u64 {
         let free_bytes = tidemark_runtime::fs::measure_free_bytes(directory);
         free_bytes.map_or(u64::MAX, |free_bytes| free_bytes.saturating_sub(self.get_reserve_bytes()))
+    }
+
+    /// Returns whether a coordinator's log in `directory` may write `byte_count` bytes that exceed the spare bytes.
+    pub fn admits_coordinator_write(&self, directory: &Path, byte_count: u64) -> bool {
+        let required_bytes = byte_count + self.get_reserve_bytes() - COORDINATOR_ALLOWANCE_BYTES;
+        tidemark_runtime::fs::measure_free_bytes(directory).unwrap_or(u64::MAX) >= required_bytes
     }
 
     /// Returns the limit on a log's open segment, and on its entries below the snapshot. No snapshot frees either,

@@ -18,6 +18,7 @@ use super::segment::{Location, Segment, SegmentFile, get_segment_path};
 use super::stored::{SegmentHeader, StoredRecord};
 use super::sync_mark::SyncMark;
 use super::{Batch, RETRY_INTERVAL, Wal};
+use crate::GroupId;
 
 /// Segments and their padding shrink to this size as the disk fills, because no snapshot frees the open segment of a log.
 /// With smaller ones, the fsyncs of their creation would outnumber those of the batches.
@@ -122,8 +123,12 @@ impl Writer {
             _ => self.create_segment()?,
         };
         let is_payload = |record: &Record| matches!(record, Record::Entry(LogEntry { body: Body::Payload(_), .. }));
-        if batch.byte_count > spare_bytes && batch.records.iter().any(is_payload) {
-            let reserve_bytes = self.wal.config.disk_space.get_reserve_bytes();
+        let config = &self.wal.config;
+        let has_space = batch.byte_count <= spare_bytes
+            || (config.identity.group == GroupId::Coordinator
+                && config.disk_space.admits_coordinator_write(&config.directory, batch.byte_count));
+        if !has_space && batch.records.iter().any(is_payload) {
+            let reserve_bytes = config.disk_space.get_reserve_bytes();
             let message = format!("the disk is full, except for at most {reserve_bytes} bytes kept for a checkpoint");
             return Err(io::Error::new(io::ErrorKind::StorageFull, message));
         }
