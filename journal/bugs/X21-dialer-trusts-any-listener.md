@@ -8,11 +8,12 @@
 |---|---|
 | Check after the handshake | A peer that closes at once has no owner, and the hello is already sent. |
 | Poll until the connection is accepted | It delays every dial. |
-| Let root's commands dial only root | `sudo tidemark status` would fail. Only `restore` sends rows, and `--data-dir` names a user. |
+| Let root's commands dial only root | `sudo tidemark status` would fail. Only `backup` and `restore` transfer rows, and `--data-dir` names a user. |
 
 A kernel without `sock_diag` for TCP refused every peer, so `tidemark up` could not have started there. A process that does not find its own socket now reads `/proc/net/tcp`.
 A unit test covers that lookup, but no run had such a kernel.
 
-**What remains.** Root's `backup --address` trusts whoever listens, so it could store another user's rows. It sends none.
+**The first fix missed `backup`,** because it considered only disclosure. Root's `backup --address` sends no rows, but it stored those of whoever listened,
+and a later restore would have loaded them. It now follows the rule of `restore`.
 
-**Tests.** `neither_a_node_nor_a_restore_dials_the_port_of_another_unix_user`, which needs root, and `both_lookups_find_the_listener_and_then_the_accepted_socket`.
+**Tests.** `no_node_backup_or_restore_dials_the_port_of_another_unix_user`, which needs root, and `both_lookups_find_the_listener_and_then_the_accepted_socket`.

@@ -54,13 +54,13 @@ pub struct TargetOptions {
     #[arg(long, env = "TIDEMARK_CERTIFICATES_DIR")]
     certificates_dir: Option<PathBuf>,
     #[arg(skip)]
-    sends_rows: bool,
+    transfers_rows: bool,
 }
 
 impl TargetOptions {
-    /// Returns these options for a tool that sends rows, which `--address` alone must not give to another Unix user.
-    pub fn for_sending_rows(&self) -> Self {
-        Self { sends_rows: true, ..self.clone() }
+    /// Returns these options for a tool that sends or stores rows. With `--address`, it trusts no other Unix user.
+    pub fn for_row_transfer(&self) -> Self {
+        Self { transfers_rows: true, ..self.clone() }
     }
 
     #[expect(
@@ -69,7 +69,7 @@ impl TargetOptions {
     )]
     fn find_trusted_users(&self) -> TrustedUsers {
         match self.address {
-            Some(_) if self.sends_rows => TrustedUsers::Own,
+            Some(_) if self.transfers_rows => TrustedUsers::Own,
             Some(_) => TrustedUsers::All,
             None => std::fs::metadata(&self.data_dir)
                 .map_or(TrustedUsers::Own, |metadata| TrustedUsers::Other(metadata.uid())),

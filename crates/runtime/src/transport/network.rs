@@ -49,7 +49,7 @@ pub enum TrustedUsers {
     Own,
     /// Also the user with this id.
     Other(u32),
-    /// Every local user. Such a process must send no rows.
+    /// Every local user. Such a process must neither send nor store rows.
     All,
 }
 

@@ -70,7 +70,7 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
         catalog.apply(&CatalogOp::SuspendPasswords, timestamp)?;
     }
     catalog.record_restored_upgrades(manifest.upgrades.iter().copied());
-    let (network, control) = &options.target.for_sending_rows().connect().await?;
+    let (network, control) = &options.target.for_row_transfer().connect().await?;
     let start = CatalogOp::Restore { backup_timestamp: timestamp, step: catalog.build_restore_start() };
     // A deployment that will refuse the restore must keep its timeline.
     Catalog::clone(&control.get_metadata().catalog).apply(&start, timestamp)?;

@@ -54,7 +54,7 @@ fn a_node_port_without_certificates_refuses_another_unix_user() {
 }
 
 #[tokio::test]
-async fn neither_a_node_nor_a_restore_dials_the_port_of_another_unix_user() {
+async fn no_node_backup_or_restore_dials_the_port_of_another_unix_user() {
     let Some(directory) = create_foreign_directory() else { return };
     let own_directory = tempfile::tempdir().unwrap();
     let backup_directory = own_directory.path().join("backup");
@@ -83,6 +83,7 @@ async fn neither_a_node_nor_a_restore_dials_the_port_of_another_unix_user() {
 
     let expected = "the peer has the user id 65534";
     expect_failure(run_command(&["restore", "backup", "--address", &address]), expected);
+    expect_failure(run_command(&["backup", "foreign_backup", "--address", &address]), expected);
     expect_failure(
         run_command(&["node", "--role=ingest", "--name=own", "--data-dir=data", "--join", &address]),
         expected,
