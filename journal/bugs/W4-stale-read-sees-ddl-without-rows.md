@@ -75,3 +75,15 @@ column that those releases added, reads system relations, or finds a relation be
 And a backup by a32ec70 of a deployment that it upgraded directly from a4d2dbe has no time for that upgrade: its undated columns are recognized, and its undated drops are not.
 
 **Test.** `only_the_reads_that_depend_on_undated_ddl_are_refused` (disk_format).
+
+## What no upgrade can detect
+
+In history A, 0efc66b creates the schema `feed` with a table `t` beside `public.t`, and later drops that schema. History B does the same with a schema `other`. That release stores only
+the counters of identifiers for dropped objects, and both histories advance them equally. After the coordinators' next snapshot the stored catalogs are equal, although `t` meant
+`feed.t` for the role `feed` in A, and `public.t` in B. A read gets the right rows of `public.t` in both; in A it should fail, because the table that it meant is gone.
+
+For the backup, A runs on a4d2dbe and drops `s.t` while `public.t` exists. B runs on a32ec70 and drops `s.u` instead, which it does not record, since no other schema has that name.
+After one further equal statement on a32ec70, both have the same change times, no upgrade in the manifest, and the same counters.
+
+The only sound rule refuses A and B alike. B is any deployment that ever used DDL in a transaction, so that rule would refuse every unqualified name in nearly all retained history of
+those releases. The fault model states both cases instead.

@@ -76,12 +76,13 @@ impl Upgrade {
     }
 }
 
-/// Returns whether the last build did not store `PASSWORD NULL`, or took its passwords unasked from one that did not.
-fn may_have_lost_password_removals(state: &State) -> bool {
-    match state.lineage.get_results_version() {
-        None => state.last_cut > 0,
-        Some(version) => version.starts_with("3/") && !state.lineage.list_upgrades().is_empty(),
-    }
+/// Returns whether the last build did not store `PASSWORD NULL`, or can have taken its passwords unasked from one that did not.
+pub(crate) fn may_have_lost_password_removals(state: &State) -> bool {
+    let (lineage, catalog) = (&state.lineage, &state.metadata.catalog);
+    let Some(version) = lineage.get_results_version() else { return state.last_cut > 0 };
+    // That build recorded neither an upgrade from format 1, nor which release had written a backup that it restored.
+    let has_format_1_item = || catalog.list_items().any(|item| lineage.is_before_first_epoch(item.created_at));
+    version.starts_with("3/") && (!lineage.list_upgrades().is_empty() || catalog.is_restored() || has_format_1_item())
 }
 
 /// Returns the changes that give each split generation of `metadata` the stages of its view in `catalog`.

@@ -172,6 +172,21 @@ fn start_with_log() -> (Harness, [NodeId; 3]) {
 }
 
 #[test]
+fn an_item_from_before_the_first_epoch_shows_an_upgrade_from_format_1() {
+    let mut harness = Harness::new();
+    harness.execute_ddl("CREATE VIEW v AS SELECT 1");
+    let created_at = harness.state.metadata.catalog.list_items().next().unwrap().created_at;
+    for (first_cut, is_suspect) in [(created_at, false), (created_at + 2, true)] {
+        let mut state = harness.state.clone();
+        state.lineage = Default::default();
+        state.lineage.record_results_version(Some("3/".into()), first_cut);
+        state.lineage.enter_epoch(1);
+        state.lineage.record_cut(0, first_cut).unwrap();
+        assert_eq!(crate::upgrade::may_have_lost_password_removals(&state), is_suspect);
+    }
+}
+
+#[test]
 fn views_leave_a_dead_worker_and_return_to_it() {
     let mut harness = Harness::new();
     let workers = ["a", "b"].map(|name| harness.register_node(name, Role::Compute));

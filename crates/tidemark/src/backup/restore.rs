@@ -66,7 +66,7 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
     let dated_from =
         if manifest.format_version < 3 { timestamp } else { manifest.upgrades.first().copied().unwrap_or(0) };
     catalog.apply_all(catalog.plan_history_upgrade(dated_from, timestamp).as_slice(), timestamp)?;
-    if manifest.results_version.is_none() && dated_from > 0 {
+    if manifest.results_version.is_none() && (dated_from > 0 || catalog.is_restored()) {
         catalog.apply(&CatalogOp::SuspendPasswords, timestamp)?;
     }
     catalog.record_restored_upgrades(manifest.upgrades.iter().copied());

@@ -29,6 +29,8 @@ async fn check_recorded_queries(cluster: &TestCluster) {
 async fn check_deployment(cluster: &TestCluster) {
     check_history(cluster).await;
     check_recorded_queries(cluster).await;
+    // The deployment of the fixture started with a restore.
+    assert!(cluster.run_tool(&["confirm-passwords", "--all"]).status.success());
     for schema in ["checkpointed", "logged"] {
         let reader = connect_as(cluster, &format!("{schema}_reader"), "fixture").await.unwrap();
         assert_eq!(query_rows(&reader, &format!("TABLE {schema}.replaced")).await, ["2"]);

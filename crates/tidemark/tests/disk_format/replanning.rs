@@ -10,6 +10,7 @@ use crate::disk_format::{replace_in_snapshot, replace_texts};
 const REPLACEMENTS: [(&str, &str); 1] = [("sum(weight) FROM checkpointed.", "max(weight) FROM checkpointed.")];
 
 async fn check_replanned_view(cluster: &TestCluster) {
+    assert!(cluster.run_tool(&["confirm-passwords", "--all"]).status.success());
     let reader = connect_as(cluster, "checkpointed_reader", "fixture").await.unwrap();
     assert_eq!(query_rows(&reader, "TABLE checkpointed.totals ORDER BY 1").await, ["east|51", "south|21", "west|61"]);
     assert_eq!(query_rows(&reader, "SELECT name FROM checkpointed.totals WHERE sum = 61").await, ["west"]);
