@@ -27,3 +27,10 @@ would also refuse a genuine one. The old files stay in `before-upgrade/`.
 bound, and the view gives 0A000 unless their plans are equal. A default or `CHECK` keeps its stored constants instead, because refusing would stop all writes to its
 table. Three bindings show that most definitions do not depend on the zone; the others take two for each candidate.
 Test: `a_view_fails_where_the_zones_that_fit_its_constants_give_different_rows`.
+
+## Defaults and `CHECK`
+
+Keeping their constants was a wrong answer for a session in another zone. The expression is now replaced by its 0A000 error when a write is bound, so only
+a row that evaluates it fails: reads, `DELETE` and an `INSERT` that gives the column still work. `SHOW CREATE` no longer adds a guessed offset to such a
+literal, so the remedy is to run its text in the intended zone and to copy the rows.
+Test: `a_default_or_check_fails_where_the_zones_that_fit_its_constants_give_different_values`.

@@ -10,6 +10,7 @@ use tidemark_catalog::{
 };
 use tidemark_repr::SqlResult;
 
+use super::schema_oids::{SchemaOids, UNUSED_OID};
 use crate::BindContext;
 use crate::ast::ObjectName;
 use crate::system::{SystemRelation, find_schema_oid, find_system_relation};
@@ -32,16 +33,32 @@ pub(super) struct CatalogReader<'a> {
     has_lookups: Cell<bool>,
     /// Inside a stored definition, the relations that take precedence over the search path.
     inputs: &'a [ViewInput],
+    /// During an upgrade, the OIDs that take precedence over those of the catalog's schemas.
+    pub schema_oids: Option<&'a SchemaOids>,
 }
 
 impl<'a> CatalogReader<'a> {
     pub(super) fn new(catalog: &'a Catalog, context: &'a BindContext) -> Self {
-        Self { catalog, context, read_set: Rc::default(), is_ddl: false, has_lookups: Cell::new(false), inputs: &[] }
+        Self {
+            catalog,
+            context,
+            read_set: Rc::default(),
+            is_ddl: false,
+            has_lookups: Cell::new(false),
+            inputs: &[],
+            schema_oids: None,
+        }
     }
 
     /// Returns a reader for a stored definition with `inputs`.
     pub(super) fn create_nested(&self, context: &'a BindContext, inputs: &'a [ViewInput]) -> Self {
-        Self { inputs, read_set: self.read_set.clone(), is_ddl: self.is_ddl, ..Self::new(self.catalog, context) }
+        Self {
+            inputs,
+            read_set: self.read_set.clone(),
+            is_ddl: self.is_ddl,
+            schema_oids: self.schema_oids,
+            ..Self::new(self.catalog, context)
+        }
     }
 
     /// Returns the reads so far.
@@ -78,7 +95,12 @@ impl<'a> CatalogReader<'a> {
     pub(super) fn find_schema_oid(&self, name: &str) -> Option<u32> {
         let oid = self.catalog.get_schema(name).map(|schema| schema.oid);
         self.record_condition(CatalogCondition::SchemaOid { name: name.to_owned(), oid });
-        find_schema_oid(self.catalog, name)
+        match (self.schema_oids, find_schema_oid(self.catalog, name)) {
+            (Some(oids), current_oid) if current_oid == oid => {
+                Some(*oids.borrow_mut().entry(name.to_owned()).or_insert(oid.unwrap_or(UNUSED_OID)))
+            }
+            (_, current_oid) => current_oid,
+        }
     }
 
     /// Returns whether `schema` counts in the user's search path.

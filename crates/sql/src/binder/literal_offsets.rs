@@ -11,7 +11,7 @@ use super::catalog_reader::CatalogReader;
 use super::stored::BindSyntax;
 use crate::BindContext;
 use crate::ast::ObjectName;
-use crate::definition::{find_literal_time_zone, has_local_time, list_distant_zones};
+use crate::definition::{has_local_time, list_distant_zones};
 use crate::parser::{list_string_literals, parse_expression};
 
 /// Returns `table`, which belongs to `item`, with an offset in each `timestamptz` literal.
@@ -38,7 +38,10 @@ fn rewrite_literals(catalog: &Catalog, stored: &mut StoredExpr, bind_syntax: imp
     if literals.is_empty() {
         return;
     }
-    let (zone, [western_zone, eastern_zone]) = (find_literal_time_zone(stored), list_distant_zones());
+    let context = BindContext::default();
+    let binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
+    let Some(zone) = binder.find_expression_zone(stored, &bind_syntax) else { return };
+    let [western_zone, eastern_zone] = list_distant_zones();
     let bind_in_zones = |sql: &str| {
         charge_rows(sql.len());
         let syntax = parse_expression(sql).ok();

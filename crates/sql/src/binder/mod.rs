@@ -24,6 +24,7 @@ mod query;
 mod record;
 mod rewrite;
 mod roles;
+mod schema_oids;
 mod scope;
 mod search_path;
 mod select;

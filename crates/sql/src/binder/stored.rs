@@ -302,24 +302,32 @@ impl Binder<'_> {
         Ok(rebound)
     }
 
-    fn rebind_expression(&mut self, stored: &mut StoredExpr, bind_syntax: impl BindSyntax) -> SqlResult<()> {
-        let (syntax, mut literal_zone) = (parse_expression(&stored.sql)?, find_literal_time_zone(stored));
-        if stored.time_zone.is_none()
-            && stored.expression.find_time_zone().is_none()
-            && has_local_time(&ReferencedNames::scan(&stored.sql).strings)
+    /// Returns the zone of the literals of `stored`. Format 1 has only the folded constants, which can leave it open.
+    pub(super) fn find_expression_zone(&self, stored: &StoredExpr, bind_syntax: &impl BindSyntax) -> Option<TimeZone> {
+        let likely_zone = find_literal_time_zone(stored);
+        if stored.time_zone.is_some()
+            || stored.expression.find_time_zone().is_some()
+            || !has_local_time(&ReferencedNames::scan(&stored.sql).strings)
         {
-            // Format 1 has only the folded constants. If they leave the zone open, they stay in effect.
-            let to_plan = |expression| RelationExpr::new_unit().map(vec![expression]);
-            let bind_plan = |session_zone, zone| {
-                self.bind_in_session_zone(session_zone, |binder, context| {
-                    Ok(to_plan(binder.bind_in_zones(&syntax, context, zone, &bind_syntax).0?))
-                })
-            };
-            let Ok(zone) = self.find_literal_zone(literal_zone, &to_plan(stored.expression.clone()), bind_plan) else {
-                return Ok(());
-            };
-            literal_zone = zone;
+            return Some(likely_zone);
         }
+        let syntax = parse_expression(&stored.sql).ok()?;
+        let to_plan = |expression| RelationExpr::new_unit().map(vec![expression]);
+        let bind_plan = |session_zone, zone| {
+            self.bind_in_session_zone(session_zone, |binder, context| {
+                Ok(to_plan(binder.bind_in_zones(&syntax, context, zone, bind_syntax).0?))
+            })
+        };
+        self.find_literal_zone(likely_zone, &to_plan(stored.expression.clone()), bind_plan).ok()
+    }
+
+    fn rebind_expression(&mut self, stored: &mut StoredExpr, bind_syntax: impl BindSyntax) -> SqlResult<()> {
+        let syntax = parse_expression(&stored.sql)?;
+        let Some(literal_zone) = self.find_expression_zone(stored, &bind_syntax) else {
+            // Only a write that evaluates the expression fails.
+            stored.expression = ScalarExpr::Error(build_ambiguous_zone_error(stored));
+            return Ok(());
+        };
         match self.bind_in_zones(&syntax, self.context, literal_zone, &bind_syntax) {
             // A table has no dependencies, so only the bound expression knows which relation a `regclass` literal was.
             (_, true) => stored.expression.set_time_zone(self.context.time_zone),
@@ -407,6 +415,15 @@ pub(crate) fn bind_in_environment(
     let context = BindContext { time_zone: environment.time_zone, ..BindContext::default() };
     let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
     Ok(binder.bind_stored_query(view, text, &context, environment)?.plan)
+}
+
+fn build_ambiguous_zone_error(stored: &StoredExpr) -> SqlError {
+    let message = "a default or CHECK depends on the time zone of its creation, which an earlier release did not store";
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+        .with_detail(format!("Its expression is {}.", stored.sql))
+        .with_hint(
+            "Create a new table from SHOW CREATE in the intended time zone, and copy the rows with INSERT ... SELECT.",
+        )
 }
 
 fn add_view_name(error: SqlError, view: &Item) -> SqlError {

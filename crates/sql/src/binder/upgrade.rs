@@ -12,6 +12,7 @@ use tidemark_repr::{SqlError, SqlResult, SqlState, TimeZone};
 
 use super::Binder;
 use super::catalog_reader::CatalogReader;
+use super::schema_oids::{SchemaOids, recover_schema_oids};
 use super::search_path::{enable_path, list_candidate_paths};
 use super::view::check_maintainable;
 use crate::BindContext;
@@ -118,6 +119,24 @@ fn rebind_with_search_path(
     environment: ViewEnvironment,
     search_path: Vec<String>,
 ) -> SqlResult<(MaterializedView, bool)> {
+    let rebind =
+        |oids: &_| rebind_with_schema_oids(catalog, item, stored, environment.clone(), search_path.clone(), oids);
+    let current_oids = SchemaOids::default();
+    let result = rebind(&current_oids);
+    if current_oids.borrow().is_empty() || result.as_ref().is_ok_and(|(view, _)| view.plan == stored.plan) {
+        return result;
+    }
+    rebind(&recover_schema_oids(catalog, &stored.plan, current_oids, |oids| Ok(rebind(oids)?.0.plan))?)
+}
+
+fn rebind_with_schema_oids(
+    catalog: &Catalog,
+    item: &Item,
+    stored: &MaterializedView,
+    environment: ViewEnvironment,
+    search_path: Vec<String>,
+    schema_oids: &SchemaOids,
+) -> SqlResult<(MaterializedView, bool)> {
     let catalog = &*enable_path(catalog, &item.owner, &search_path);
     let user = catalog.identify_role(&item.owner).expect("the owner of an item cannot be dropped");
     let context = BindContext { user, time_zone: environment.time_zone, search_path, ..BindContext::default() };
@@ -126,6 +145,7 @@ fn rebind_with_search_path(
     let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
     // The plan needs the barriers that `CREATE` would give it.
     binder.catalog.is_ddl = true;
+    binder.catalog.schema_oids = Some(schema_oids);
     let bound = binder.rebind_view_query(&item)?;
     let plan = gate_maintained_subqueries(bound.plan);
     let is_temporal = check_maintainable(&plan, "a materialized view")?;

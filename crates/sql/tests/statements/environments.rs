@@ -1,6 +1,6 @@
 //! Definitions that were stored without an environment bind as those that have one.
 
-use tidemark_catalog::{CatalogOp, ItemKind};
+use tidemark_catalog::{CatalogOp, ItemKind, is_failing_plan};
 use tidemark_repr::TimeZone;
 use tidemark_sql::{Plan, list_upgrade_operations};
 
@@ -122,4 +122,58 @@ fn a_view_fails_where_the_zones_that_fit_its_constants_give_different_rows() {
     session.assert_error("TABLE v", "0A000", "time zone");
     session.execute(&definition.replace("CREATE", "CREATE OR REPLACE")).unwrap();
     assert!(matches!(session.bind_statement("TABLE v").plan, Plan::Select(_)));
+}
+
+#[test]
+fn a_default_or_check_fails_where_the_zones_that_fit_its_constants_give_different_values() {
+    let date = "'2025-03-01 02:00'::timestamptz::date";
+    let table = format!("CREATE TABLE public.w (id int, day date DEFAULT {date})");
+    for (statement, is_refused) in
+        [("INSERT INTO public.w VALUES (1)", true), ("INSERT INTO public.w VALUES (1, NULL)", false)]
+    {
+        let plan = bind_later(&table, "America/Lima", false, statement);
+        assert_eq!(plan.contains("time zone of its creation"), is_refused, "{statement}: {plan}");
+    }
+
+    let mut session = Session::new();
+    let definition = format!("CREATE TABLE w (day date CHECK (day > {date}))");
+    let Plan::Ddl(mut ddl) = session.bind_statement(&definition).plan else { panic!("{definition} is not DDL") };
+    let CatalogOp::CreateItem { kind, .. } = &mut ddl.operations[0] else { panic!("{definition} creates no item") };
+    let ItemKind::Table(table) = &mut **kind else { panic!("{definition} creates no table") };
+    table.checks[0].predicate.time_zone = None;
+    session.catalog.apply_all(&ddl.operations, 1).unwrap();
+    let plan = format!("{:?}", session.bind_statement("INSERT INTO w VALUES ('2025-03-01')").plan);
+    assert!(plan.contains("time zone of its creation"), "{plan}");
+}
+
+#[test]
+fn an_upgrade_keeps_the_oid_of_a_schema_constant_or_refuses_the_view() {
+    let recreation = "DROP SCHEMA gone; CREATE SCHEMA gone";
+    for (columns, ddl, is_kept) in [
+        ("'gone'::regnamespace::oid", "DROP SCHEMA gone", true),
+        ("'gone'::regnamespace::oid", recreation, true),
+        ("'gone'::regnamespace::oid a, 'kept'::regnamespace::oid b, 7 c", recreation, true),
+        ("'gone'::regnamespace::oid a, 'kept'::regnamespace::oid b", "DROP SCHEMA gone; DROP SCHEMA kept", true),
+        ("'gone'::regnamespace::oid > 0", "DROP SCHEMA gone", true),
+        ("'kept'::regnamespace::oid::int8 * 3", recreation, true),
+        ("'gone'::regnamespace::oid::int8 * 3", recreation, false),
+        ("'gone'::regnamespace::oid::text", "DROP SCHEMA gone", false),
+    ] {
+        let mut session = Session::new();
+        let setup =
+            "CREATE SCHEMA gone; CREATE SCHEMA kept; CREATE TABLE keys (k int); CREATE CLUSTER IF NOT EXISTS upgraded";
+        session
+            .execute(&format!("{setup}; CREATE MATERIALIZED VIEW v AS SELECT k, {columns} FROM keys; {ddl}"))
+            .unwrap();
+        let get_plan = |session: &Session| {
+            session.catalog.find_item("public", "v").unwrap().as_materialized_view().unwrap().plan.clone()
+        };
+        let stored = get_plan(&session);
+        session.catalog.apply_all(&list_upgrade_operations(&session.catalog, true), 2).unwrap();
+        let upgraded = get_plan(&session);
+        assert!(
+            if is_kept { upgraded == stored } else { is_failing_plan(&upgraded) },
+            "{columns}; {ddl}: {upgraded:?}"
+        );
+    }
 }
