@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidemark_columnar::ColumnBatch;
 use tidemark_expr::{Mfp, RelationExpr};
 use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 use tidemark_repr::{CollectionId, RowBatch, SqlResult, Timestamp, UpdateBatch, WorkingSet};
@@ -18,6 +19,44 @@ pub struct Source {
     pub collection: CollectionId,
     /// What the caller applies to each stored row before it pushes the row.
     pub mfp: Mfp,
+}
+
+/// The updates of one source at one timestamp, as rows or as columns.
+pub trait SourceBatch {
+    /// Returns the timestamp of the updates.
+    fn get_timestamp(&self) -> Timestamp;
+
+    /// Calls [`Dataflow::push`] or [`Dataflow::push_columns`].
+    fn push_into(&self, dataflow: &mut Dataflow, source_index: usize) -> SqlResult<()>;
+
+    /// Returns the updates if they are encoded as rows, which a dataflow without operators can then pass on.
+    fn as_rows(&self) -> Option<&UpdateBatch> {
+        None
+    }
+}
+
+impl SourceBatch for UpdateBatch {
+    fn get_timestamp(&self) -> Timestamp {
+        self.timestamp
+    }
+
+    fn push_into(&self, dataflow: &mut Dataflow, source_index: usize) -> SqlResult<()> {
+        dataflow.push(source_index, self)
+    }
+
+    fn as_rows(&self) -> Option<&UpdateBatch> {
+        Some(self)
+    }
+}
+
+impl SourceBatch for (Timestamp, ColumnBatch) {
+    fn get_timestamp(&self) -> Timestamp {
+        self.0
+    }
+
+    fn push_into(&self, dataflow: &mut Dataflow, source_index: usize) -> SqlResult<()> {
+        dataflow.push_columns(source_index, self.0, &self.1)
+    }
 }
 
 /// The state of one incrementally maintained plan.
@@ -127,6 +166,11 @@ impl Dataflow {
         Ok(())
     }
 
+    /// Like [`Dataflow::push`] for columns. A `batch` with rows has the arity of the source, and no missing values.
+    pub fn push_columns(&mut self, source_index: usize, timestamp: Timestamp, batch: &ColumnBatch) -> SqlResult<()> {
+        self.push(source_index, &UpdateBatch { timestamp, rows: batch.to_rows(), errors: batch.get_errors().to_vec() })
+    }
+
     /// Completes `timestamp` and returns the changes of the result, with one entry per row in no
     /// particular order.
     pub fn step(&mut self, timestamp: Timestamp) -> SqlResult<UpdateBatch> {
@@ -157,10 +201,10 @@ impl Dataflow {
     ///
     /// `updates` are `(source_index, batch)` pairs, sorted by timestamp and all below `upper`. The
     /// snapshot must have been stepped already.
-    pub fn advance_to<'a>(
+    pub fn advance_to<'a, B: SourceBatch + 'a>(
         &mut self,
         upper: Timestamp,
-        updates: impl IntoIterator<Item = (usize, &'a UpdateBatch)>,
+        updates: impl IntoIterator<Item = (usize, &'a B)>,
         mut emit: impl FnMut(UpdateBatch),
     ) -> SqlResult<()> {
         let mut updates = updates.into_iter().peekable();
@@ -168,17 +212,23 @@ impl Dataflow {
             self.prefetch_operators();
         }
         loop {
-            let next_input = updates.peek().map(|(_, batch)| batch.timestamp);
+            let next_input = updates.peek().map(|(_, batch)| batch.get_timestamp());
             let next_wakeup = self.get_next_wakeup().filter(|wakeup| *wakeup < upper);
             let Some(timestamp) = next_input.into_iter().chain(next_wakeup).min() else {
                 return Ok(());
             };
-            let mut inputs = std::iter::from_fn(|| updates.next_if(|(_, batch)| batch.timestamp == timestamp));
+            let mut inputs = std::iter::from_fn(|| updates.next_if(|(_, batch)| batch.get_timestamp() == timestamp));
             let output = match [inputs.next(), inputs.next()] {
-                [Some((_, batch)), None] if self.passes_batches && batch.errors.is_empty() => batch.clone(),
+                [Some((_, batch)), None]
+                    if self.passes_batches
+                        && let Some(rows) = batch.as_rows()
+                        && rows.errors.is_empty() =>
+                {
+                    rows.clone()
+                }
                 first_inputs => {
                     for (source_index, batch) in first_inputs.into_iter().flatten().chain(inputs) {
-                        self.push(source_index, batch)?;
+                        batch.push_into(self, source_index)?;
                     }
                     self.step(timestamp)?
                 }

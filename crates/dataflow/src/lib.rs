@@ -39,6 +39,6 @@ mod graph;
 mod operator;
 mod state;
 
-pub use dataflow::{Dataflow, Source, evaluate_operator, evaluate_operator_with_limits};
+pub use dataflow::{Dataflow, Source, SourceBatch, evaluate_operator, evaluate_operator_with_limits};
 pub use graph::Limits;
 pub use operator::ShardExecutor;

@@ -84,7 +84,7 @@ impl Run<'_> {
     /// Passes `timestamp` without any input.
     fn pass_time(&mut self, timestamp: Timestamp) {
         let mut outputs = Vec::new();
-        self.dataflow.advance_to(timestamp + 1, [], |output| outputs.push(output)).unwrap();
+        self.dataflow.advance_to::<UpdateBatch>(timestamp + 1, [], |output| outputs.push(output)).unwrap();
         outputs.into_iter().for_each(|output| self.record_output(output, timestamp));
     }
 
