@@ -2,8 +2,8 @@
 //!
 //! Each table has one FIFO queue and one token bucket of rows. The size of a write is unknown when it is admitted, so its
 //! [`WritePermit`] borrows the table's average, and the commit is charged in full. A waiting writer has sent nothing: dropping
-//! its future leaves no effect, and the queue holds no rows. Every limit expires after [`LIMIT_LEASE`], so a node that
-//! cannot reach the leader throttles nothing.
+//! its future leaves no effect, and the queue holds no rows. Only a leader ends a limit. Without one no write is
+//! acknowledged, and the writers that have queued meanwhile must not all be admitted when it returns.
 //!
 //! Anything that writes tables obeys the limits with two calls: [`WriteAdmission::admit_write`] before it takes its
 //! input, and [`WriteAdmission::record_commit`] afterwards.
@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_protocol::backpressure::{LIMIT_LEASE, TableUsage, USAGE_INTERVAL, WriteLimits, WriteUsage};
+use tidemark_protocol::backpressure::{TableUsage, USAGE_INTERVAL, WriteLimits, WriteUsage};
 use tidemark_repr::CollectionId;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::ControlClient;
 
@@ -29,7 +29,6 @@ struct TokenBucket {
     /// The rows that may be written now. It is negative after a write that exceeded them.
     balance: f64,
     refilled_at: Instant,
-    expires_at: Instant,
 }
 
 #[derive(Default)]
@@ -40,9 +39,8 @@ struct TableState {
 }
 
 impl TableState {
-    /// Returns the bucket as of `now`, unless it has expired.
+    /// Returns the bucket as of `now`.
     fn refill_bucket(&mut self, now: Instant) -> Option<&mut TokenBucket> {
-        self.bucket.take_if(|bucket| bucket.expires_at <= now);
         let bucket = self.bucket.as_mut()?;
         let elapsed = now - std::mem::replace(&mut bucket.refilled_at, now);
         let max_balance = bucket.rows_per_second * MAX_BURST.as_secs_f64();
@@ -51,9 +49,8 @@ impl TableState {
     }
 
     fn set_limit(&mut self, limit: Option<f64>, now: Instant) {
-        let (balance, expires_at) = (self.refill_bucket(now).map_or(0.0, |bucket| bucket.balance), now + LIMIT_LEASE);
-        self.bucket =
-            limit.map(|rows_per_second| TokenBucket { rows_per_second, balance, refilled_at: now, expires_at });
+        let balance = self.refill_bucket(now).map_or(0.0, |bucket| bucket.balance);
+        self.bucket = limit.map(|rows_per_second| TokenBucket { rows_per_second, balance, refilled_at: now });
     }
 
     /// Returns the rows that one write has borrowed, or else the time until the next attempt.
@@ -150,7 +147,7 @@ impl WriteAdmission {
 
     fn set_limits(&self, limits: &WriteLimits) {
         for (table, queue) in self.queues.lock().iter() {
-            queue.state.lock().set_limit(limits.get(table).copied(), Instant::now());
+            queue.state.lock().set_limit(limits.get(table).map(|limit| limit.rows_per_second), Instant::now());
         }
     }
 
@@ -165,14 +162,17 @@ impl WriteAdmission {
     }
 
     async fn exchange_usage(self, control: ControlClient) {
+        let mut limits = WriteLimits::new();
         for sequence in 0.. {
             sleep(USAGE_INTERVAL).await;
             let metadata = control.get_metadata();
             self.queues.lock().retain(|table, _| metadata.catalog.get_item(*table).is_some());
-            let usage = WriteUsage { node: control.get_node_id(), sequence, tables: self.take_usage() };
+            let usage =
+                WriteUsage { node: control.get_node_id(), sequence, tables: self.take_usage(), limits: limits.clone() };
             if !usage.tables.is_empty()
-                && let Ok(Ok(limits)) = timeout(LIMIT_LEASE, control.fetch_write_limits(usage)).await
+                && let Ok(received) = control.fetch_write_limits(usage).await
             {
+                limits = received;
                 self.set_limits(&limits);
             }
         }
@@ -181,6 +181,9 @@ impl WriteAdmission {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_protocol::backpressure::WriteLimit;
+    use tokio::time::timeout;
+
     use super::*;
 
     const TABLE: CollectionId = CollectionId(1);
@@ -189,7 +192,8 @@ mod tests {
     fn build_throttled_admission(row_count: u64) -> WriteAdmission {
         let admission = WriteAdmission::default();
         admission.record_commit(TABLE, row_count);
-        admission.set_limits(&[(TABLE, 100.0)].into());
+        admission
+            .set_limits(&[(TABLE, WriteLimit { rows_per_second: 100.0, capacity: 100.0, views: Vec::new() })].into());
         admission.record_commit(TABLE, row_count);
         admission
     }
@@ -220,9 +224,11 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_limit_expires_without_the_leader() {
-        let (admission, started_at) = (build_throttled_admission(1_000_000), Instant::now());
-        admission.admit_write(TABLE).await;
-        assert!((LIMIT_LEASE..LIMIT_LEASE + USAGE_INTERVAL).contains(&started_at.elapsed()));
+    async fn only_the_leader_ends_a_limit() {
+        let admission = build_throttled_admission(1_000_000);
+        let mut write = std::pin::pin!(admission.admit_write(TABLE));
+        assert!(timeout(Duration::from_secs(60), &mut write).await.is_err());
+        admission.set_limits(&WriteLimits::new());
+        assert!(timeout(USAGE_INTERVAL, write).await.is_ok());
     }
 }

@@ -3,7 +3,7 @@
 //! The current generation serves until the next one has caught up, and for as long afterwards as reads can need a time
 //! before the next one's snapshot. So repartitioning interrupts no read and no subscription.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_catalog::metadata::{Generation, Layout, LayoutChange, Metadata, MetadataChange};
@@ -38,6 +38,8 @@ pub(crate) struct Review<'a, Health> {
     pub loads: &'a ViewLoads,
     pub compaction: &'a Compaction,
     pub frontiers: &'a FrontierMerger,
+    /// The views for which writers wait.
+    pub throttling_views: &'a BTreeSet<CollectionId>,
     /// The number of replicas of a new log.
     pub log_replica_count: usize,
     pub last_cut: Timestamp,
@@ -241,8 +243,8 @@ impl<Health: WorkerHealth> Review<'_, Health> {
         let range_count = Shape::from_generation(newest).range_count;
         let costs = self.loads.find_range_costs(item.id, newest, Period::Recent, |_| true).unwrap_or_default();
         // A cheaper view is behind because its inputs or its worker are, and snapshots would add to their load.
-        let min_millicores =
-            if self.is_behind(item.id, newest) { OVERLOAD_MILLICORES / 2 } else { OVERLOAD_MILLICORES };
+        let is_behind = self.is_behind(item.id, newest) || self.throttling_views.contains(&item.id);
+        let min_millicores = if is_behind { OVERLOAD_MILLICORES / 2 } else { OVERLOAD_MILLICORES };
         let is_overloaded = costs.iter().any(|cost| cost.millicores >= min_millicores);
         if is_overloaded && shape.range_count >= range_count {
             Cause::Overload

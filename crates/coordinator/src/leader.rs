@@ -365,6 +365,7 @@ impl Leader {
             loads: &self.loads,
             compaction: &self.compaction,
             frontiers: &self.frontiers,
+            throttling_views: &self.backpressure.list_causes(),
             log_replica_count: self.config.log_replicas.into(),
             last_cut: state.last_cut,
             // An idle transaction must not keep two generations running for good.
@@ -540,6 +541,10 @@ impl WorkerHealth for ReportedHealth<'_> {
                 .frontiers
                 .get_report(node)
                 .is_some_and(|report| report.incomplete.binary_search(&partition).is_err())
+    }
+
+    fn is_loading_snapshot(&self, partition: PartitionId, node: NodeId) -> bool {
+        self.frontiers.find_exception(partition, node).is_some_and(|replica| !replica.is_hydrated)
     }
 
     fn is_stopped(&self, partition: PartitionId, node: NodeId) -> bool {

@@ -90,6 +90,12 @@ impl ViewLoads {
         self.nodes.remove_node(node);
     }
 
+    /// Returns what the views of `node` need to keep up, with at most one thread for each partition.
+    pub(crate) fn sum_required_millicores(&self, node: NodeId) -> u64 {
+        let replicas = self.replicas.get(&node).into_iter().flat_map(BTreeMap::values);
+        replicas.filter_map(|replica| replica.latest.millicores).map(|millicores| u64::from(millicores.min(1000))).sum()
+    }
+
     fn list_replicas(&self, partition: PartitionId, nodes: &[NodeId]) -> impl Iterator<Item = &ReplicaLoad> {
         nodes.iter().filter_map(move |node| self.replicas.get(node)?.get(&partition))
     }

@@ -25,6 +25,8 @@ pub(crate) trait WorkerHealth {
     fn find_lagging_upper(&self, partition: PartitionId, node: NodeId) -> Option<Timestamp>;
     /// Returns whether `node` has hydrated `partition`, is not behind its other replicas, and lacks no held time.
     fn has_caught_up(&self, partition: PartitionId, node: NodeId) -> bool;
+    /// Returns whether `node` has reported that it has not hydrated `partition`.
+    fn is_loading_snapshot(&self, partition: PartitionId, node: NodeId) -> bool;
     /// Returns whether `partition` has failed on `node` or lacks an input for its hydration, so that it answers no read.
     fn is_stopped(&self, partition: PartitionId, node: NodeId) -> bool;
     /// Returns whether `node` has been silent for so long that the holds of a frontend expire.
@@ -181,7 +183,7 @@ pub(crate) fn build_log_operation(
     Operation {
         subject,
         cause,
-        applies_option: false,
+        bottleneck_percent: None,
         targets: vec![(0, target)],
         replaced: None,
         lanes: BTreeSet::new(),

@@ -8,11 +8,20 @@ use tidemark_repr::{CollectionId, NodeId};
 
 /// The interval between two reports of a node that writes.
 pub const USAGE_INTERVAL: Duration = Duration::from_millis(100);
-/// A limit ends after this time unless the leader repeats it, and the leader forgets a node that is silent for as long.
-pub const LIMIT_LEASE: Duration = Duration::from_secs(2);
 
-/// The rows per second that one node may write to each throttled table.
-pub type WriteLimits = BTreeMap<CollectionId, f64>;
+/// The limit of one throttled table. A node keeps it until a leader replaces it, and repeats it to a new leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriteLimit {
+    /// The rows per second that this node may write.
+    pub rows_per_second: f64,
+    /// The estimated rows per second that `views` can process.
+    pub capacity: f64,
+    /// The views that cannot process the table's changes faster.
+    pub views: Vec<CollectionId>,
+}
+
+/// The limits of one node.
+pub type WriteLimits = BTreeMap<CollectionId, WriteLimit>;
 
 /// One node's writes to one table since its previous report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +43,8 @@ pub struct WriteUsage {
     pub sequence: u64,
     /// The tables that it has written or waits for.
     pub tables: BTreeMap<CollectionId, TableUsage>,
+    /// The limits that it has received last.
+    pub limits: WriteLimits,
 }
 
 /// A table whose writers are limited.

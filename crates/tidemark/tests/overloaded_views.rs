@@ -92,6 +92,14 @@ async fn views_that_are_behind_together_throttle_only_their_table() {
             is_listed.then_some(()).ok_or(status)
         })
         .await;
+        let duration = "SELECT coalesce(max(duration_ms), 0) FROM tidemark.throttles";
+        wait_until_rows(&client, &format!("SELECT ({duration}) > 3000"), &["t"]).await;
+        let worker = cluster.get_node("compute-0");
+        worker.send_signal(libc::SIGSTOP);
+        wait_until_rows(&client, "SELECT status FROM tidemark.nodes WHERE name = 'compute-0'", &["down"]).await;
+        let duration_ms = query_integer(&client, duration).await;
+        worker.send_signal(libc::SIGCONT);
+        assert!(duration_ms > 3000, "the pause of the worker has ended the limit");
         is_stopped.set(true);
     };
     tokio::join!(futures::future::join_all((0..16).map(write_scans)), observe_throttle);

@@ -210,6 +210,12 @@ impl FrontierMerger {
         self.workers.get(&node).map(|worker| &worker.report)
     }
 
+    /// Returns the replica of `partition` on `node` if that has reported it as hydrating or lagging.
+    pub fn find_exception(&self, partition: PartitionId, node: NodeId) -> Option<&FrontierException> {
+        let exceptions = &self.get_report(node)?.exceptions;
+        exceptions.get(exceptions.binary_search_by_key(&partition, |exception| exception.partition).ok()?)
+    }
+
     /// Lists everything that is not healthy. If that is too much, each worker with exceptions is listed
     /// as a whole, at its least upper.
     pub fn build_summary(&self) -> FrontierSummary {

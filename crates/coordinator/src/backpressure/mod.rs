@@ -1,7 +1,8 @@
 //! Backpressure: limits the writes of each table whose views fall behind together.
 //!
 //! [`causes`] selects the views that count, [`throttle`] turns their progress into a rate, and this module divides that
-//! among the writing nodes. Nothing here is durable, and limits decide only who waits: a new leader starts without any.
+//! among the writing nodes. Nothing here is durable, and limits decide only who waits. A new leader adopts those that
+//! the nodes report.
 
 mod causes;
 #[cfg(test)]
@@ -14,7 +15,7 @@ use causes::{ChangeCost, MIN_CAUSE_COUNT, ViewProgress, find_causes};
 use throttle::{START_INTERVAL_COUNT, Sample, Throttle, WriteTotals};
 use tidemark_catalog::Catalog;
 use tidemark_catalog::metadata::Metadata;
-use tidemark_protocol::backpressure::{LIMIT_LEASE, ThrottleDescription, WriteLimits, WriteUsage};
+use tidemark_protocol::backpressure::{ThrottleDescription, WriteLimit, WriteLimits, WriteUsage};
 use tidemark_repr::{CollectionId, NodeId, PartitionId, Timestamp};
 use tidemark_runtime::timing::HEARTBEAT_INTERVAL;
 use tidemark_timeline::FrontierMerger;
@@ -27,6 +28,8 @@ use crate::node_monitor::NodeMonitor;
 const RATE_PERIOD_MS: f64 = 500.0;
 /// A worker that has missed this many heartbeats is paused or dead, and not overloaded.
 const MAX_MISSED_HEARTBEAT_COUNT: u32 = 3;
+/// The writers of a node no longer count as waiting after this long without a report.
+const WAIT_REPORT_TIMEOUT_MS: u64 = 2_000;
 /// A table is forgotten after this long without a report.
 const IDLE_TIMEOUT_MS: u64 = 10_000;
 /// A minute of cuts at the default tick.
@@ -44,23 +47,32 @@ pub(crate) struct WorkerReports<'a> {
 }
 
 impl WorkerReports<'_> {
-    /// Returns the upper of a replica whose worker responds, if it has caught up since its hydration.
-    fn find_replica_upper(&self, partition: PartitionId, node: NodeId) -> Option<Timestamp> {
+    /// Returns whether every replica of a partition of `view` has failed.
+    fn is_stopped(&self, view: CollectionId) -> bool {
+        let Some(layout) = self.metadata.layouts.get(&view) else { return true };
+        layout.get_current().list_partitions(view).any(|(partition, nodes)| {
+            let is_stopped = |node: &NodeId| {
+                self.frontiers.find_exception(partition, *node).is_some_and(|replica| replica.is_stopped)
+            };
+            !nodes.is_empty() && nodes.iter().all(is_stopped)
+        })
+    }
+
+    /// Returns the upper of a hydrated replica whose worker responds. Unless its view `is_cause` of a limit already, it
+    /// must also have caught up since.
+    fn find_replica_upper(&self, partition: PartitionId, node: NodeId, is_cause: bool) -> Option<Timestamp> {
         let max_silence_ms = to_millis(MAX_MISSED_HEARTBEAT_COUNT * HEARTBEAT_INTERVAL);
         let is_responsive = self.monitor.get_silence_ms(node, self.now_ms) < max_silence_ms;
         let report = self.frontiers.get_report(node).filter(|report| is_responsive && report.upper > 0)?;
-        let Ok(index) = report.exceptions.binary_search_by_key(&partition, |exception| exception.partition) else {
-            return Some(report.upper);
-        };
-        let exception = report.exceptions[index];
-        (exception.is_hydrated && exception.hydration_lag_ms == 0).then_some(exception.upper)
+        let Some(exception) = self.frontiers.find_exception(partition, node) else { return Some(report.upper) };
+        (exception.is_hydrated && (is_cause || exception.hydration_lag_ms == 0)).then_some(exception.upper)
     }
 
     /// Returns the upper and the worker of the slowest partition of `collection`, on its best replica.
-    fn find_upper(&self, collection: CollectionId) -> Option<(Timestamp, NodeId)> {
+    fn find_upper(&self, collection: CollectionId, is_cause: bool) -> Option<(Timestamp, NodeId)> {
         let find_best_replica = |partition| {
             let nodes = self.metadata.get_replicas(partition).iter();
-            nodes.filter_map(|node| Some((self.find_replica_upper(partition, *node)?, *node))).max()
+            nodes.filter_map(|node| Some((self.find_replica_upper(partition, *node, is_cause)?, *node))).max()
         };
         match self.metadata.layouts.get(&collection) {
             Some(layout) => {
@@ -91,7 +103,7 @@ struct TableState {
     writers: BTreeMap<NodeId, Writer>,
     written: WriteTotals,
     throttle: Throttle,
-    /// The views that were last behind together. They stay while the limit keeps them current.
+    /// The views that were last behind together. They stay while the limit lasts, also if they are rebuilt.
     causes: Vec<CollectionId>,
 }
 
@@ -99,7 +111,7 @@ impl TableState {
     /// Returns the max-min fair share of `node` in `limit`: what the others leave, and at least an equal part.
     fn divide_limit(&self, limit: f64, node: NodeId, now_ms: u64) -> f64 {
         let others = self.writers.iter().filter(|(other, _)| **other != node).map(|(_, writer)| {
-            let is_waiting = writer.has_waited && now_ms < writer.reported_ms + to_millis(LIMIT_LEASE);
+            let is_waiting = writer.has_waited && now_ms < writer.reported_ms + WAIT_REPORT_TIMEOUT_MS;
             if is_waiting { f64::INFINITY } else { writer.get_write_rate(now_ms) }
         });
         let mut demands = Vec::from_iter(others);
@@ -142,6 +154,16 @@ impl Backpressure {
     pub(crate) fn record_usage(&mut self, usage: &WriteUsage, now_ms: u64) -> WriteLimits {
         for (id, reported) in &usage.tables {
             let table = self.tables.entry(*id).or_default();
+            let is_first_report = !table.writers.contains_key(&usage.node);
+            if let Some(limit) =
+                usage.limits.get(id).filter(|_| is_first_report && table.throttle.get_limit().is_none())
+            {
+                table.throttle.adopt_limit(limit.capacity, now_ms);
+                table.causes.clone_from(&limit.views);
+            }
+            if reported.has_waited {
+                table.throttle.record_wait(now_ms);
+            }
             let (writer, sequence) = (table.writers.entry(usage.node).or_default(), Some(usage.sequence));
             if writer.sequence != sequence {
                 let rows_per_second = writer.get_write_rate(now_ms) + 1e3 * reported.row_count as f64 / RATE_PERIOD_MS;
@@ -151,7 +173,9 @@ impl Backpressure {
             }
         }
         let find_share = |(id, table): (&CollectionId, &TableState)| {
-            Some((*id, table.divide_limit(table.throttle.get_limit()?.rows_per_second, usage.node, now_ms)))
+            let limit = table.throttle.get_limit()?;
+            let rows_per_second = table.divide_limit(limit.rows_per_second, usage.node, now_ms);
+            Some((*id, WriteLimit { rows_per_second, capacity: limit.capacity, views: table.causes.clone() }))
         };
         self.tables.iter().filter_map(find_share).collect()
     }
@@ -167,7 +191,8 @@ impl Backpressure {
             return;
         }
         self.track_views(&reports.metadata.catalog);
-        let views = measure_progress(&mut self.views, &self.cuts, reports);
+        let known_causes = self.list_causes();
+        let views = measure_progress(&mut self.views, &known_causes, &self.cuts, reports);
         let get_write_rate = |id| {
             let writers = self.tables.get(&id).into_iter().flat_map(|table| table.writers.values());
             writers.map(|writer| writer.get_write_rate(now_ms)).sum()
@@ -175,25 +200,37 @@ impl Backpressure {
         let mut causes = find_causes(&views, get_write_rate, START_INTERVAL_COUNT * interval_ms);
         for (id, table) in &mut self.tables {
             let was_throttled = table.throttle.get_limit().is_some();
-            table.causes.retain(|view| was_throttled && views.get(view).is_some_and(|view| !view.has_regressed));
+            let is_cause =
+                |id: CollectionId| views.get(&id).map_or_else(|| !reports.is_stopped(id), |view| !view.has_regressed);
+            table.causes.retain(|view| was_throttled && is_cause(*view));
             table.causes.extend(causes.remove(id).unwrap_or_default());
-            table.causes.sort_by_key(|view| (std::cmp::Reverse(views[view].delay_ms), *view));
+            let find_delay_ms = |id: &CollectionId| views.get(id).map(|view| view.delay_ms);
+            // A view whose progress is unknown may be the slowest.
+            table.causes.sort_by_key(|view| (std::cmp::Reverse(find_delay_ms(view).unwrap_or(u64::MAX)), *view));
             table.causes.dedup();
-            // The slowest view can be an outlier among the causes.
-            let delay_ms = table.causes.get(MIN_CAUSE_COUNT - 1).map(|view| views[view].delay_ms);
-            if delay_ms.is_none() {
+            if table.causes.len() < MIN_CAUSE_COUNT {
                 table.throttle.remove_limit();
             }
-            let sample = Sample { now_ms, written: table.written, processed_ms: now_ms - delay_ms.unwrap_or(0) };
-            table.throttle.record_sample(sample, interval_ms);
+            // The slowest view can be an outlier among the causes.
+            let delay_ms = table.causes.get(MIN_CAUSE_COUNT - 1).map_or(Some(0), find_delay_ms);
+            match delay_ms.map(|delay_ms| Sample { now_ms, written: table.written, processed_ms: now_ms - delay_ms }) {
+                Some(sample) => table.throttle.record_sample(sample, interval_ms),
+                None => table.throttle.record_outage(table.written, now_ms),
+            }
             let limit = table.throttle.get_limit();
-            tracing::trace!(table = %id, ?sample, ?limit, "reviewed the write limit");
+            tracing::trace!(table = %id, delay_ms, ?limit, "reviewed the write limit");
             if was_throttled != limit.is_some() {
                 let rows_per_second = limit.map(|limit| limit.rows_per_second.round());
                 let change = if was_throttled { "ended" } else { "started" };
                 tracing::info!(table = %id, rows_per_second, delay_ms, "the throttling of a table has {change}");
             }
         }
+    }
+
+    /// Lists the views that throttle a table.
+    pub(crate) fn list_causes(&self) -> BTreeSet<CollectionId> {
+        let throttled = self.tables.values().filter(|table| table.throttle.get_limit().is_some());
+        throttled.flat_map(|table| table.causes.iter().copied()).collect()
     }
 
     fn track_views(&mut self, catalog: &Catalog) {
@@ -229,11 +266,12 @@ impl Backpressure {
 /// Updates the costs of `views`, and returns the progress of those that are running.
 fn measure_progress<'a>(
     views: &'a mut [ViewState],
+    causes: &BTreeSet<CollectionId>,
     cuts: &VecDeque<(Timestamp, u64)>,
     reports: &WorkerReports,
 ) -> BTreeMap<CollectionId, ViewProgress<'a>> {
     let find_delay = |collection| {
-        let (upper, worker) = reports.find_upper(collection)?;
+        let (upper, worker) = reports.find_upper(collection, causes.contains(&collection))?;
         let first_unprocessed = cuts.get(cuts.partition_point(|(timestamp, _)| *timestamp < upper));
         Some((first_unprocessed.map_or(0, |(_, committed_ms)| reports.now_ms - committed_ms), worker))
     };

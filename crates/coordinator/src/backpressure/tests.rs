@@ -10,6 +10,7 @@ use super::*;
 
 const INTERVAL_MS: u64 = 10;
 const OVERLOAD_MS: Range<u64> = 10_000..70_000;
+const PAUSE_START_MS: u64 = 30_000;
 const END_MS: u64 = 80_000;
 /// The rows per second that the views process at a speed of 1.
 const CAPACITY: f64 = 10_000.0;
@@ -24,10 +25,22 @@ struct Model {
     latency_ms: u64,
     commit_row_count: f64,
     seed: u64,
+    /// The views make no progress for this long from [`PAUSE_START_MS`].
+    pause_ms: u64,
+    /// Whether their worker sends heartbeats meanwhile.
+    has_heartbeats: bool,
 }
 
-const HEALTHY: Model =
-    Model { normal_load: 0.6, load: 0.6, speed: 1.0, latency_ms: 0, commit_row_count: 50.0, seed: 0 };
+const HEALTHY: Model = Model {
+    normal_load: 0.6,
+    load: 0.6,
+    speed: 1.0,
+    latency_ms: 0,
+    commit_row_count: 50.0,
+    seed: 0,
+    pause_ms: 0,
+    has_heartbeats: false,
+};
 
 /// The samples of a run, each with whether the table was throttled.
 struct Trace(Vec<(Sample, bool)>);
@@ -45,7 +58,8 @@ impl Model {
             written.row_count = written.commit_count * self.commit_row_count;
             balance %= self.commit_row_count;
             row_counts.push(written.row_count);
-            step_row_count -= speed * noise * CAPACITY / 1e3;
+            let paused_ms = now_ms.checked_sub(PAUSE_START_MS).filter(|paused_ms| *paused_ms < self.pause_ms);
+            step_row_count -= if paused_ms.is_some() { 0.0 } else { speed * noise * CAPACITY / 1e3 };
             if step_row_count < 0.0 {
                 processed_ms = step_upper_ms;
                 step_upper_ms = processed_ms.max((now_ms - latency_ms) / INTERVAL_MS * INTERVAL_MS);
@@ -54,7 +68,10 @@ impl Model {
             if now_ms % 100 == 0 {
                 noise = random.random_range(0.8..1.2);
                 let sample = Sample { now_ms, written, processed_ms };
-                throttle.record_sample(sample, INTERVAL_MS);
+                match paused_ms >= Some(1_200) && !self.has_heartbeats {
+                    true => throttle.record_outage(written, now_ms),
+                    false => throttle.record_sample(sample, INTERVAL_MS),
+                }
                 trace.push((sample, throttle.get_limit().is_some()));
             }
         }
@@ -94,6 +111,28 @@ fn an_overload_settles_near_the_capacity_and_its_limit_ends() {
         assert!(admitted_share >= 0.8 && peak_ms <= 4_000 && settled_ms <= 300, "{figures}");
         assert_eq!(trace.count_throttled_samples(OVERLOAD_MS.end + 5_000..END_MS), 0, "{figures}");
     }
+}
+
+#[test]
+fn a_pause_of_the_views_neither_ends_a_limit_nor_adds_more_than_twice_its_duration() {
+    for (pause_ms, has_heartbeats) in [(1_000, false), (2_200, false), (10_000, false), (2_200, true), (6_000, true)] {
+        let model = Model { load: 10.0, pause_ms, has_heartbeats, ..HEALTHY };
+        let (trace, period_ms) = (model.simulate_writes(), PAUSE_START_MS..OVERLOAD_MS.end);
+        assert!(trace.list_samples(period_ms.clone()).iter().all(|(_, is_throttled)| *is_throttled), "{model:?}");
+        let [peak_ms, final_ms] = [period_ms, 60_000..END_MS].map(|period_ms| trace.find_max_delay_ms(period_ms));
+        assert!(peak_ms <= 2 * pause_ms + 300 && final_ms <= 300, "{model:?}: delays {peak_ms} and {final_ms} ms");
+    }
+}
+
+#[test]
+fn a_new_leader_adopts_a_limit_once() {
+    let (mut backpressure, views) = (Backpressure::default(), vec![CollectionId(1), CollectionId(2)]);
+    let limit = WriteLimit { rows_per_second: 800.0, capacity: 1000.0, views };
+    let (tables, limits) = ([(BUSY_TABLE, TableUsage::default())].into(), [(BUSY_TABLE, limit)].into());
+    let usage = WriteUsage { node: NodeId(1), sequence: 7, tables, limits };
+    assert_eq!(backpressure.record_usage(&usage, 0), usage.limits);
+    backpressure.tables.get_mut(&BUSY_TABLE).unwrap().throttle.remove_limit();
+    assert_eq!(backpressure.record_usage(&WriteUsage { sequence: 8, ..usage }, 100), WriteLimits::new());
 }
 
 #[test]
@@ -165,10 +204,10 @@ fn waiting_nodes_share_what_the_others_leave_and_a_repeated_report_counts_once()
     let mut backpressure = Backpressure::default();
     for (node, has_waited) in [(1, true), (2, true), (3, false), (3, false)] {
         let tables = [(BUSY_TABLE, TableUsage { row_count: 50, commit_count: 1, has_waited })].into();
-        backpressure.record_usage(&WriteUsage { node: NodeId(node), sequence: 0, tables }, 0);
+        backpressure.record_usage(&WriteUsage { node: NodeId(node), sequence: 0, tables, limits: [].into() }, 0);
     }
     let table = &backpressure.tables[&BUSY_TABLE];
     assert_eq!(table.written.row_count, 150.0);
     assert_eq!([1, 2, 3].map(|node| table.divide_limit(900.0, NodeId(node), 0)), [400.0, 400.0, 300.0]);
-    assert!(table.divide_limit(900.0, NodeId(1), to_millis(LIMIT_LEASE)) > 890.0);
+    assert!(table.divide_limit(900.0, NodeId(1), WAIT_REPORT_TIMEOUT_MS) > 890.0);
 }

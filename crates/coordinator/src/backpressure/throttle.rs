@@ -7,8 +7,9 @@
 //! That measurement takes two steps of the views, and under a steep overload each step is many times longer than the last.
 //! So writers that have just sped up are held at their earlier rate meanwhile, by a **provisional** limit.
 //!
-//! A limit that does not help ends too: if the views stall, if their delay does not depend on the rate, or if they achieve
-//! only a fraction of what they did when they were healthy.
+//! Writers that wait can add many seconds of work in the moment after a limit ends. So **missing progress never ends a
+//! limit**. It stays while the views cannot be measured, and rises while they stall or achieve only a fraction of their
+//! healthy rate. It ends once the writers no longer use it, or once the delay has proved independent of the rate.
 
 use std::collections::VecDeque;
 
@@ -43,10 +44,10 @@ const MIN_SURGE_COMMIT_COUNT: f64 = 16.0;
 const MIN_SURGE_FACTOR: f64 = 1.5;
 /// It admits at least this share of the new rate, also if the table was idle.
 const MIN_SURGE_SHARE: f64 = 0.05;
-/// Views do not throttle once they have made no progress for this long, plus the time that their backlog should take.
+/// A limit rises once its views have made no progress for this long, plus the time that their backlog should take.
 const STALL_TIMEOUT_MS: u64 = 3_000;
 const MAX_EXPECTED_STEP_MS: u64 = 20_000;
-/// Nor do views that achieve less than this share of their healthy rate.
+/// It also rises while they achieve less than this share of their healthy rate.
 const MIN_HEALTHY_SHARE: f64 = 0.25;
 /// The healthy rate is the median of this many seconds, which ignores a bulk load.
 const HEALTHY_SECOND_COUNT: usize = 9;
@@ -82,7 +83,7 @@ pub(super) struct Limit {
     pub rows_per_second: f64,
     pub started_ms: u64,
     /// The estimated rows per second that the views can process.
-    capacity: f64,
+    pub capacity: f64,
     is_provisional: bool,
 }
 
@@ -94,6 +95,7 @@ pub(super) struct Throttle {
     base_delay_ms: u64,
     last_current_ms: u64,
     last_behind_ms: u64,
+    last_wait_ms: u64,
     /// The rows that were written in each of the last seconds in which the views kept up.
     healthy_rates: [f64; HEALTHY_SECOND_COUNT],
     last_healthy_rate_ms: u64,
@@ -108,13 +110,19 @@ impl Throttle {
         self.limit = None;
     }
 
+    /// Continues the limit of an earlier leader, which has estimated `capacity`.
+    pub(super) fn adopt_limit(&mut self, capacity: f64, now_ms: u64) {
+        (self.last_current_ms, self.last_behind_ms, self.last_wait_ms) = (now_ms, now_ms, now_ms);
+        self.limit = self.build_drain_limit(capacity, now_ms);
+    }
+
     /// Returns the writes that the views have not processed.
     pub(super) fn get_backlog(&self) -> WriteTotals {
         self.samples.back().map_or_else(WriteTotals::default, |last| self.count_writes(last.processed_ms, last.now_ms))
     }
 
-    /// Updates the limit. `interval_ms` is the interval between cuts.
-    pub(super) fn record_sample(&mut self, sample: Sample, interval_ms: u64) {
+    /// Adds `sample`, and returns the seconds since the previous one.
+    fn push_sample(&mut self, sample: Sample) -> f64 {
         let (now_ms, previous) = (sample.now_ms, self.samples.back().copied().unwrap_or(sample));
         assert!(previous.now_ms.max(sample.processed_ms) <= now_ms, "{sample:?} follows {previous:?}");
         assert!(previous.written.row_count <= sample.written.row_count, "{sample:?} follows {previous:?}");
@@ -122,6 +130,24 @@ impl Throttle {
             self.samples.pop_front();
         }
         self.samples.push_back(sample);
+        (now_ms - previous.now_ms) as f64 / 1e3
+    }
+
+    /// Keeps the estimated capacity while the progress of the views is unknown. Its measurement starts again afterwards.
+    pub(super) fn record_outage(&mut self, written: WriteTotals, now_ms: u64) {
+        let processed_ms = self.samples.back().map_or(now_ms, |last| last.processed_ms);
+        let elapsed_seconds = self.push_sample(Sample { now_ms, written, processed_ms });
+        (self.last_current_ms, self.last_behind_ms) = (now_ms, now_ms);
+        self.limit = self.limit.and_then(|limit| match limit.is_provisional {
+            true => self.relax_limit(limit, elapsed_seconds, now_ms),
+            false => Some(self.build_drain_limit(limit.capacity, limit.started_ms).unwrap_or(limit))
+                .filter(|limit| self.is_used(limit, now_ms)),
+        });
+    }
+
+    /// Updates the limit. `interval_ms` is the interval between cuts.
+    pub(super) fn record_sample(&mut self, sample: Sample, interval_ms: u64) {
+        let (now_ms, elapsed_seconds) = (sample.now_ms, self.push_sample(sample));
         self.base_delay_ms = self.base_delay_ms.min(sample.get_delay_ms());
         let interval_count = if self.limit.is_some() { TARGET_INTERVAL_COUNT } else { START_INTERVAL_COUNT };
         let is_behind = sample.get_delay_ms() > self.base_delay_ms + interval_count * interval_ms
@@ -131,7 +157,6 @@ impl Throttle {
             self.healthy_rates.rotate_right(1);
             (self.healthy_rates[0], self.last_healthy_rate_ms) = (self.measure_write_rate(1000, now_ms), now_ms);
         }
-        let elapsed_seconds = (now_ms - previous.now_ms) as f64 / 1e3;
         self.limit = match (self.limit, is_behind) {
             (None, false) => None,
             (None, true) => self.start_limit(sample),
@@ -165,7 +190,8 @@ impl Throttle {
     fn lower_limit(&mut self, limit: Limit, elapsed_seconds: f64, sample: Sample) -> Option<Limit> {
         let now_ms = sample.now_ms;
         let next = match self.measure_achieved_rate(now_ms) {
-            None if limit.is_provisional => return (self.get_stall_ms(now_ms) < STALL_TIMEOUT_MS).then_some(limit),
+            None if limit.is_provisional && self.get_stall_ms(now_ms) < STALL_TIMEOUT_MS => return Some(limit),
+            None if limit.is_provisional => None,
             None => self.build_drain_limit(limit.capacity * (DECREASE_RATE * elapsed_seconds).exp(), limit.started_ms),
             Some(capacity) => self.build_drain_limit(capacity, limit.started_ms),
         };
@@ -175,12 +201,33 @@ impl Throttle {
             let delays = || self.list_recent_samples(period_ms, now_ms).map(Sample::get_delay_ms);
             delays().max() < delays().min().map(|delay_ms| delay_ms + MIN_DELAY_CHANGE_MS)
         };
-        let Some(next) = next.filter(|_| !is_delay_constant) else {
+        if is_delay_constant {
             self.base_delay_ms = sample.get_delay_ms();
             return None;
+        }
+        let has_progress = |next: &Limit| {
+            let expected_step_ms = (1e3 * self.get_backlog().row_count / next.capacity) as u64;
+            self.get_stall_ms(now_ms) < STALL_TIMEOUT_MS + expected_step_ms.min(MAX_EXPECTED_STEP_MS)
         };
-        let expected_step_ms = MAX_EXPECTED_STEP_MS.min((1e3 * self.get_backlog().row_count / next.capacity) as u64);
-        (self.get_stall_ms(now_ms) < STALL_TIMEOUT_MS + expected_step_ms).then_some(next)
+        next.filter(has_progress).or_else(|| self.relax_limit(limit, elapsed_seconds, now_ms))
+    }
+
+    /// Raises a `limit` that does not help its views. If they recover meanwhile, it is still near their capacity.
+    fn relax_limit(&self, limit: Limit, elapsed_seconds: f64, now_ms: u64) -> Option<Limit> {
+        let factor = (FAST_INCREASE_RATE * elapsed_seconds).exp();
+        let next =
+            Limit { rows_per_second: factor * limit.rows_per_second, capacity: factor * limit.capacity, ..limit };
+        self.is_used(&next, now_ms).then_some(next)
+    }
+
+    fn is_used(&self, limit: &Limit, now_ms: u64) -> bool {
+        now_ms < self.last_wait_ms + MAX_MEASUREMENT_MS
+            || self.measure_write_rate(MAX_MEASUREMENT_MS, now_ms) >= MIN_USED_SHARE * limit.rows_per_second
+    }
+
+    /// Notes that a writer has waited for the limit, which a large transaction does for longer than rates are measured.
+    pub(super) fn record_wait(&mut self, now_ms: u64) {
+        self.last_wait_ms = now_ms;
     }
 
     fn raise_limit(&self, limit: Limit, elapsed_seconds: f64, now_ms: u64) -> Option<Limit> {

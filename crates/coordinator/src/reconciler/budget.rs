@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_catalog::metadata::Metadata;
-use tidemark_protocol::operation::{Cause, Wait, WaitReason};
+use tidemark_protocol::operation::{Wait, WaitReason};
 use tidemark_repr::NodeId;
 
 use super::operation::{Demand, Demands, Operation, Priority};
@@ -60,7 +60,12 @@ pub(super) struct Budget<'a> {
 
 impl<'a> Budget<'a> {
     pub(super) fn new(metadata: &Metadata, loads: &'a ViewLoads) -> Self {
-        Self { loads, cores: loads.nodes.compute_core_usage(metadata, Period::Recent), charged: Totals::default() }
+        let mut cores = loads.nodes.compute_core_usage(metadata, Period::Recent);
+        // A worker that other programs starve uses less than its views need, and has nothing spare.
+        for (node, usage) in &mut cores {
+            usage.used_millicores = usage.used_millicores.max(loads.sum_required_millicores(*node));
+        }
+        Self { loads, cores, charged: Totals::default() }
     }
 
     pub(super) fn charge_demands(&mut self, demands: impl IntoIterator<Item = (NodeId, Demand)>) {
@@ -120,15 +125,14 @@ impl<'a> Budget<'a> {
         let charged = get_demand(&self.charged.core_groups, usage.core_group);
         let usable_millicores = usage.max_millicores * MAX_UTILIZATION_PERCENT / 100;
         let used_millicores = usage.used_millicores + charged.steady_millicores;
-        // The split of an overloaded view must not overload the views of other workers. It need not fit whole, because
-        // half of the cores are a gain already, and the old generation is removed at the switch. A user's
-        // `PARTITIONS` is exempt, because the overload may never end without it.
+        // A split adds no CPU time, so it helps only if the cores that it loads stay less busy than the thread that it
+        // relieves. Unlike spare cores, that does not depend on the write rate, which a limit may have just halved. It need
+        // not fit whole, because half of the cores are a gain already, and the old generation is removed at the switch.
         let added_millicores = needed.steady_millicores.min(usage.max_millicores / 2);
-        if operation.cause == Cause::Overload
-            && !operation.applies_option
+        if let Some(max_percent) = operation.bottleneck_percent.map(|percent| percent.min(MAX_OVERLOAD_PERCENT))
             && added_millicores > needed.replaced_millicores
             && used_millicores + added_millicores
-                > usage.max_millicores * MAX_OVERLOAD_PERCENT / 100 + needed.replaced_millicores
+                > usage.max_millicores * max_percent / 100 + needed.replaced_millicores
         {
             return false;
         }

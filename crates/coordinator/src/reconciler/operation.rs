@@ -57,8 +57,9 @@ pub(crate) type Replica = (usize, NodeId);
 pub(crate) struct Operation {
     pub subject: Subject,
     pub cause: Cause,
-    /// Whether it starts a generation whose number of ranges the option `PARTITIONS` has changed.
-    pub applies_option: bool,
+    /// The utilization of the busiest thread of a view that limits its readers or writers, if the operation is an
+    /// automatic split of that view.
+    pub bottleneck_percent: Option<u64>,
     /// The replicas that it builds.
     pub targets: Vec<Replica>,
     /// The replica that is to leave afterwards, if the placement does not determine that.

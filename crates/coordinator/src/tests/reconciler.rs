@@ -139,6 +139,45 @@ fn the_split_of_an_overloaded_view_does_not_overload_another_worker() {
 }
 
 #[test]
+fn a_view_that_is_behind_is_not_split_onto_a_worker_that_is_as_busy_at_any_write_rate() {
+    for (view_millicores, used_millicores) in [(460, 460), (650, 300), (950, 950)] {
+        let (mut harness, workers) = start_with_views(2, &["docks", "gates"]);
+        harness.capacities.extend(workers.iter().map(|node| (*node, build_capacity(0b1, used_millicores))));
+        for (partition, node) in harness.list_replicas() {
+            harness.exceptions.insert(node, vec![build_exception(partition, true)]);
+        }
+        harness.run_with_loads(5_000, |_, id, count| build_load(id, view_millicores / count));
+        assert_eq!(
+            harness.list_states(),
+            [(Cause::Overload, Some(WaitReason::Cpu)); 2],
+            "{view_millicores} millicores"
+        );
+    }
+}
+
+#[test]
+fn a_drain_waits_neither_for_a_view_that_never_hydrates_nor_for_a_pending_generation() {
+    for sql in ["CREATE MATERIALIZED VIEW endless AS TABLE scans", "ALTER MATERIALIZED VIEW docks SET (PARTITIONS = 2)"]
+    {
+        let (mut harness, workers) = start_with_views(2, &["docks"]);
+        let hydrated = harness.list_replicas().first().unwrap().0;
+        harness.execute_ddl(sql);
+        for cut_index in 0..3_000 {
+            harness.exceptions.clear();
+            for (partition, node) in harness.list_replicas().into_iter().filter(|(id, _)| *id != hydrated) {
+                harness.exceptions.entry(node).or_default().push(build_exception(partition, false));
+            }
+            if cut_index == 200 {
+                assert_ne!(harness.count_replicas([workers[1]]), [0], "{sql}");
+                harness.submit_request(ChangeRequest::Drain("w1".into()));
+            }
+            harness.commit_cut();
+        }
+        assert_eq!(harness.count_replicas([workers[1]]), [0], "{sql}");
+    }
+}
+
+#[test]
 fn the_partitions_option_splits_an_overloaded_view_on_busy_workers() {
     let (mut harness, workers) = start_with_views(2, &["docks"]);
     harness.capacities.extend([(workers[0], build_capacity(0b1, 1000)), (workers[1], build_capacity(0b1, 650))]);

@@ -98,11 +98,10 @@ pub(crate) fn place_views(
             reports.find_range_costs(item.id, metadata.layouts[&item.id].get_current(), Period::Recent, |_| true);
         (*cause, Reverse(costs.into_iter().flatten().map(|cost| cost.millicores).max()))
     });
-    proposals.operations.extend(
-        repartitions.into_iter().filter_map(|repartition| {
-            Some((placer.place_generation(&repartition)?, Action::AddGeneration(repartition)))
-        }),
-    );
+    proposals.operations.extend(repartitions.into_iter().filter_map(|repartition| {
+        let is_throttling = review.throttling_views.contains(&repartition.item.id);
+        Some((placer.place_generation(&repartition, is_throttling)?, Action::AddGeneration(repartition)))
+    }));
 }
 
 /// Returns the operation for a `replica` of a `generation` of `view` that its worker builds already.
@@ -327,13 +326,20 @@ impl Placer<'_> {
                 self.uncount_replica(range, kept.remove(index));
             }
         }
+        // A replica that answers no read has nothing to hand over, however long its successors take.
+        let has_successors = kept.iter().all(|node| current.contains(node));
         leaving.retain(|node| is_up(metadata, *node) && !range.is_stopped(*node, health));
+        leaving.retain(|node| !has_successors || range.is_readable(*node, health));
         [leaving, kept].concat()
     }
 
     /// Returns the operation that starts the generation of `repartition`. Unless the view is overloaded, it builds only
     /// the first lane, but needs the memory and the steady CPU time of both, so that it can be completed.
-    fn place_generation(&mut self, Repartition { item, shape, cause }: &Repartition) -> Option<Operation> {
+    fn place_generation(
+        &mut self,
+        Repartition { item, shape, cause }: &Repartition,
+        is_throttling: bool,
+    ) -> Option<Operation> {
         let (metadata, view) = (self.metadata, item.as_materialized_view()?);
         let (layout, workers) = (metadata.layouts.get(&item.id)?, ClusterWorkers::for_view(metadata, view)?);
         let replicas = vec![Vec::new(); shape.range_count as usize];
@@ -365,10 +371,14 @@ impl Placer<'_> {
         }
         let lanes = workers.list_lanes(metadata, &nodes);
         let applies_option = view.partition_count.is_some_and(|count| count != get_newest(layout).get_range_count());
+        // The overload may never end without a user's `PARTITIONS`.
+        let is_bottleneck = !applies_option && (is_throttling || *cause == Cause::Overload);
+        let costs = self.reports.find_range_costs(item.id, layout.get_current(), Period::Recent, |_| true);
+        let percents = costs.into_iter().flatten().map(|cost| cost.millicores / 10);
         Some(Operation {
             subject: Subject::View(item.id, id),
             cause: *cause,
-            applies_option,
+            bottleneck_percent: percents.max().filter(|_| is_bottleneck),
             targets,
             replaced: None,
             lanes,

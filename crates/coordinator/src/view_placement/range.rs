@@ -54,6 +54,12 @@ impl Range<'_> {
         !self.is_stopped(node, health) && self.list_partitions().any(|id| health.find_upper(id, node).is_none())
     }
 
+    /// Returns whether a read or an archive may need its replica on `node`.
+    pub fn is_readable(&self, node: NodeId, health: &impl WorkerHealth) -> bool {
+        (self.generation.valid_from.is_some() || self.item.get_retain_history_ms() > 0)
+            && !self.list_partitions().all(|id| health.is_loading_snapshot(id, node))
+    }
+
     pub fn build_change(&self, nodes: Vec<NodeId>) -> MetadataChange {
         let change = LayoutChange::SetReplicas { generation: self.generation.id, index: self.index as u32, nodes };
         MetadataChange::ChangeLayout(self.item.id, change)
@@ -120,7 +126,15 @@ impl Range<'_> {
         let lanes =
             workers.list_lanes(costs.metadata, if cause == Cause::Hydration && !is_replacement { &[] } else { nodes });
         let targets = nodes.iter().map(|node| (self.index, *node)).collect();
-        Operation { subject: self.get_subject(), cause, applies_option: false, targets, replaced: None, lanes, demands }
+        Operation {
+            subject: self.get_subject(),
+            cause,
+            bottleneck_percent: None,
+            targets,
+            replaced: None,
+            lanes,
+            demands,
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use tidemark_catalog::{
     Catalog, CatalogCondition, CatalogDependencies, CatalogOp, DEFAULT_ROLE, PhysicalPlan, StagePlan,
 };
 use tidemark_expr::{RelationExpr, RouteId};
-use tidemark_protocol::backpressure::{TableUsage, ThrottleDescription, WriteUsage};
+use tidemark_protocol::backpressure::{TableUsage, ThrottleDescription, WriteLimit, WriteUsage};
 use tidemark_protocol::control::{CommitDecision, *};
 use tidemark_protocol::load::*;
 use tidemark_protocol::node::*;
@@ -258,6 +258,7 @@ fn control_messages_keep_their_bytes() {
             node: NODE,
             sequence: 2,
             tables: [(COLLECTION, TableUsage { row_count: 3, commit_count: 4, has_waited: true })].into(),
+            limits: [].into(),
         }),
         ControlRequest::AdvanceTimeline(1),
         ControlRequest::ReportLostCut { request_id, name: "n".into(), seen: 2, is_registered: true },
@@ -291,7 +292,9 @@ fn control_messages_keep_their_bytes() {
         ControlResponse::Probed(Err("e".into())),
         ControlResponse::Cuts(cuts),
         ControlResponse::Cuts(CutHistory::Compacted { through: 2 }),
-        ControlResponse::WriteLimits([(COLLECTION, 2.0)].into()),
+        ControlResponse::WriteLimits(
+            [(COLLECTION, WriteLimit { rows_per_second: 2.0, capacity: 3.0, views: vec![COLLECTION] })].into(),
+        ),
         ControlResponse::ViewStatistics([(COLLECTION, build_statistics())].into()),
         ControlResponse::Description(Box::new(ClusterDescription {
             leader: NODE,
