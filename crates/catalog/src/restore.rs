@@ -48,6 +48,9 @@ pub(crate) struct RestoreState {
     /// The times at which a release that stored no `intervals` can have been loading the rows of a restore.
     #[serde(default)]
     pub undated_intervals: Vec<Range<Timestamp>>,
+    /// See [`Catalog::get_unmarked_history_upper`].
+    #[serde(default)]
+    unmarked_history_upper: Timestamp,
 }
 
 impl Catalog {
@@ -118,11 +121,29 @@ impl Catalog {
         let is_restored_table =
             |item: &&Arc<Item>| item.as_table().is_some() && item.id.0 < self.restores.first_new_item_id;
         let (tables, others): (Vec<_>, Vec<_>) = self.list_items().partition(is_restored_table);
-        let Some(start) = tables.iter().map(|table| table.created_at).min() else { return };
-        if self.restores.incomplete_backup.is_none() && self.find_restore_end(start).is_none() {
+        let start = tables.iter().map(|table| table.created_at).min();
+        let recorded_start = self.list_load_intervals().first().map(|interval| interval.start);
+        if let Some(start) = start
+            && self.restores.incomplete_backup.is_none()
+            && self.find_restore_end(start).is_none()
+        {
             let end = others.iter().map(|item| item.created_at).filter(|time| *time > start).fold(dated_from, Ord::min);
             self.restores.undated_intervals.push(start..end);
         }
+        self.restores.unmarked_history_upper = recorded_start.or(start).unwrap_or(0);
+    }
+
+    /// Returns the time below which the history of table `collection` can contain a restore that this catalog does not
+    /// record, because an earlier release has restored that history again. It is 0 for a view.
+    pub fn get_unmarked_history_upper(&self, collection: CollectionId) -> Timestamp {
+        let upper = self.restores.unmarked_history_upper;
+        if upper > 0 && self.get_item(collection).is_some_and(|item| item.as_table().is_some()) { upper } else { 0 }
+    }
+
+    /// Returns the time from which the archives of `collection` are kept and copied if reads need them from `since`.
+    /// Unmarked history expires as a whole, because its gaps are the only evidence of a restore.
+    pub fn round_archive_since(&self, collection: CollectionId, since: Timestamp) -> Timestamp {
+        if since < self.get_unmarked_history_upper(collection) { 0 } else { since }
     }
 
     pub(crate) fn list_restore_intervals(&self) -> &[Range<Timestamp>] {
@@ -206,6 +227,7 @@ impl Catalog {
                 default_cluster: None,
                 upgrades: source.restores.upgrades.clone(),
                 undated_intervals: source.restores.undated_intervals.clone(),
+                unmarked_history_upper: source.restores.unmarked_history_upper,
             },
             schemas: source.schemas.clone(),
             roles: source.roles.clone(),

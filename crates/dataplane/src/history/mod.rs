@@ -32,6 +32,7 @@ mod space;
 mod supervisor;
 #[cfg(test)]
 mod tests;
+mod unmarked_restores;
 
 use tidemark_repr::work;
 use tidemark_runtime::pool::{self, Priority};

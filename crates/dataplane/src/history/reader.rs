@@ -178,6 +178,7 @@ impl HostState {
         after: Timestamp,
         limit_bytes: usize,
     ) -> Result<Changes, Refusal> {
+        self.check_restore_ended(replica.id, after).await?;
         let local_result = self.read_local_changes(replica.id, Some(replica), after, limit_bytes).await;
         let fetch_changes = |source| self.history_client.fetch_changes(source, after);
         let read_archive = |since| self.ask_archivers(replica.id, since, fetch_changes);
@@ -223,6 +224,7 @@ impl HostState {
         timestamp: Timestamp,
         selection: &Selection,
     ) -> Result<Scan, Refusal> {
+        self.check_restore_ended(partition, timestamp).await?;
         self.load_parts(self.plan_local_scan(partition, replica, timestamp, selection)?).await
     }
 

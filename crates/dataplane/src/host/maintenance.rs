@@ -62,6 +62,7 @@ fn find_file_retention(host: &HostState, partition: PartitionId) -> FileRetentio
     if compaction.get_index_since() == 0 || metadata.is_archiver(host.cluster.node_id, partition) {
         let is_known = compaction.find_hold(HoldKind::Retention, partition.collection).is_some();
         let since = if is_known { compaction.get_since(partition.collection) } else { 0 };
+        let since = metadata.catalog.round_archive_since(partition.collection, since);
         return FileRetention { since, is_archive: true, is_revocable: false };
     }
     // A restoration writes a snapshot before the changes that make it useful.

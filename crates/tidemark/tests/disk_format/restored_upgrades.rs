@@ -43,13 +43,18 @@ struct StoredBatch<Parts> {
 }
 
 /// Returns a history file for the times from `lower` through `timestamp`, whose only updates are `rows` at `timestamp`.
-fn encode_history_file(collection: u32, lower: i64, timestamp: i64, rows: RowBatch) -> Vec<u8> {
+pub(super) fn encode_history_file(
+    (collection, index): (u32, u32),
+    lower: i64,
+    timestamp: i64,
+    rows: RowBatch,
+) -> Vec<u8> {
     const FORMAT_VERSION: u32 = 2;
     let block = rmp_serde::to_vec_named(&[StoredBatch { timestamp, rows: rows.into_parts() }]).unwrap();
     let checksum = crc32fast::hash(&block);
     let blocks = json!([{ "offset": 0, "length": block.len(), "checksum": checksum, "first_timestamp": timestamp }]);
     let footer =
-        json!({ "collection": collection, "index": 0, "lower": lower, "upper": timestamp + 1, "blocks": blocks });
+        json!({ "collection": collection, "index": index, "lower": lower, "upper": timestamp + 1, "blocks": blocks });
     let footer = rmp_serde::to_vec_named(&footer).unwrap();
     let trailer = [footer.len() as u32, crc32fast::hash(&footer), FORMAT_VERSION].map(u32::to_le_bytes);
     [&block, &footer, trailer.as_flattened()].concat()
@@ -73,7 +78,7 @@ fn simulate_upgrade(backup_directory: &Path, [start, continued_at, deleted_at]: 
     ] {
         let pack_row = |id| Row::pack([Datum::Int(id), if id == 1 { Datum::Null } else { Datum::Text(label) }]);
         let rows = (1..=last_id).map(|id| (pack_row(id), diff)).collect();
-        let bytes = encode_history_file(collection, lower, timestamp, rows);
+        let bytes = encode_history_file((collection, 0), lower, timestamp, rows);
         let name = format!("{collection}-0-{lower}-{}-00000000.history", timestamp + 1);
         std::fs::write(backup_directory.join(&name), &bytes).unwrap();
         files.insert(name, json!({ "byte_count": bytes.len(), "crc32": crc32fast::hash(&bytes) }));

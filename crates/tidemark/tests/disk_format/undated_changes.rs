@@ -3,11 +3,13 @@
 use std::fs;
 use std::path::Path;
 
+use tidemark_repr::{Datum, Row};
 use tokio_postgres::Client;
 
 use crate::common::{TestCluster, query_error, query_integer, query_rows};
 use crate::disk_format::format_1::extract_archive_directory;
 use crate::disk_format::format_2::ARCHIVE;
+use crate::disk_format::restored_upgrades::encode_history_file;
 
 /// Restores the backup in `directory`, and returns a retained time before its `ADD COLUMN`.
 async fn restore_backup(directory: &Path) -> (TestCluster, Client, i64) {
@@ -75,4 +77,42 @@ async fn no_time_is_readable_at_which_an_undated_restore_can_have_been_loading()
     let (state, message) = query_error(&client, &format!("SELECT id FROM past.loads AS OF {timestamp}")).await;
     assert!(state == "72000" && message.contains("restore"), "{message}");
     assert_eq!(query_rows(&client, &format!("SELECT max(id) FROM past.loads AS OF {loaded_at}")).await, ["5"]);
+}
+
+/// Prepends this history to the archives of `past.loads` in `directory`: two rows at time 1000, a gap, a load of one row
+/// each at 2001 and 2002, and a delete at 2003.
+fn prepend_restore(directory: &Path) {
+    const LOADS_ID: u32 = 940;
+    let manifest_path = directory.join("manifest.json");
+    let mut manifest: serde_json::Value = serde_json::from_slice(&fs::read(&manifest_path).unwrap()).unwrap();
+    let files: [(_, _, &[i64], _); 6] = [
+        (0, 999, &[1, 2], 1),
+        (1000, 1000, &[], 1),
+        (0, 2000, &[], 1),
+        (2001, 2001, &[1], 1),
+        (2002, 2002, &[2], 1),
+        (2003, 2003, &[1], -1),
+    ];
+    for (index, (lower, timestamp, ids, diff)) in (0..2).flat_map(|index| files.map(|file| (index, file))) {
+        let rows = ids.iter().map(|id| (Row::pack([Datum::Int(*id), Datum::Null, Datum::Null]), diff)).collect();
+        let bytes = encode_history_file((LOADS_ID, index), lower, timestamp, rows);
+        let name = format!("{LOADS_ID}-{index}-{lower}-{}-00000000.history", timestamp + 1);
+        fs::write(directory.join(&name), &bytes).unwrap();
+        manifest["files"][name] = serde_json::json!({ "byte_count": bytes.len(), "crc32": crc32fast::hash(&bytes) });
+    }
+    fs::write(manifest_path, manifest.to_string()).unwrap();
+}
+
+#[tokio::test]
+async fn a_gap_in_an_archive_reveals_the_first_of_two_restores() {
+    let directory = extract_archive_directory(ARCHIVE, "backup");
+    mark_as_restored(directory.path());
+    prepend_restore(directory.path());
+    let (_cluster, client, _) = restore_backup(directory.path()).await;
+    assert_eq!(query_rows(&client, "SELECT count(*) FROM past.loads AS OF 1000").await, ["4"]);
+    for timestamp in [2000, 2001] {
+        let (state, message) = query_error(&client, &format!("SELECT id FROM past.loads AS OF {timestamp}")).await;
+        assert!(state == "72000" && message.contains("restore"), "{message}");
+    }
+    assert_eq!(query_rows(&client, "SELECT count(*) FROM past.loads AS OF 2003").await, ["2"]);
 }
