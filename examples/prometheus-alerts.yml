@@ -43,6 +43,10 @@ groups:
         expr: min by (cluster) (tidemark_underreplicated_views) > 0
         for: 5m
         labels: { severity: ticket }
+      - alert: ZoneIndispensable
+        expr: max by (group, zone) (tidemark_indispensable_zone) > 0
+        for: 5m
+        labels: { severity: ticket }
       - alert: ReplicaUnplaceable
         expr: min(tidemark_unplaceable_replicas) > 0
         for: 1m

@@ -32,6 +32,7 @@ mod restore;
 mod row_order;
 mod stage_limits;
 mod witness_set;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -88,6 +88,9 @@ pub struct NodeDescriptor {
     /// The index of a frontend's range of process identifiers, which no other node has. Its registration assigns it.
     #[serde(default)]
     pub process_id_range: Option<u32>,
+    /// Its `--zone`. It can change when the node restarts.
+    #[serde(default)]
+    pub zone: Option<String>,
 }
 
 /// Each frontend owns a range of this many process identifiers.

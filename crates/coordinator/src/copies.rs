@@ -10,7 +10,8 @@ use tidemark_repr::{CollectionId, HashRange, NodeId, PartitionId, Stage};
 use tidemark_timeline::{FrontierMerger, Lane, PacedPartition};
 
 use crate::placement::{is_eligible, is_up};
-use crate::serving_ranges::{LanePlan, split_evenly};
+use crate::serving_ranges::{Assignment, LanePlan, split_evenly};
+use crate::serving_zones::separate_zones;
 
 /// A copy keeps its columns for this long, which bounds its rebuilds when frontends look it up by different ones.
 const MIN_KEY_LIFETIME_MS: u64 = 60_000;
@@ -105,15 +106,15 @@ impl CopyPolicy {
 
     /// Returns the change that gives the ranges of lost workers to others, starts a move or finishes one.
     pub(crate) fn review_ranges(&mut self, metadata: &Metadata, frontiers: &FrontierMerger) -> Option<MetadataChange> {
-        let ranges = Lane::ALL.into_iter().flat_map(|lane| {
+        let current = Lane::ALL.map(|lane| {
             let mut ranges: Vec<_> =
                 metadata.serving_ranges.iter().copied().filter(|range| range.lane == lane).collect();
             ranges.retain(|range| is_up(metadata, range.node));
             let is_needed = |range: &ServingRange| !range.is_retiring || !self.is_replaced(range, metadata, frontiers);
             ranges.retain(is_needed);
-            plan_ranges(metadata, lane, ranges)
+            ranges
         });
-        let ranges = ServingRanges::from(ranges.collect::<Vec<_>>());
+        let ranges = ServingRanges::from(plan_ranges(metadata, current));
         if ranges == *metadata.serving_ranges {
             return None;
         }
@@ -149,25 +150,47 @@ fn describe_copy(metadata: &Metadata, collection: CollectionId, columns: Vec<usi
     })
 }
 
-/// Returns the next ranges of `lane`, whose live workers hold `current`.
-fn plan_ranges(metadata: &Metadata, lane: Lane, current: Vec<ServingRange>) -> Vec<ServingRange> {
-    let workers = metadata.list_nodes(Role::Serving).filter(is_eligible).filter(|node| node.lane == Some(lane));
-    let workers: Vec<_> = workers.map(|node| node.id).collect();
-    let build_range = |(range, node)| ServingRange { range, node, lane, is_retiring: false };
+/// Returns the next ranges, given the `current` ones of each lane's live workers.
+fn plan_ranges(metadata: &Metadata, current: [Vec<ServingRange>; 2]) -> Vec<ServingRange> {
+    let eligible = metadata.list_nodes(Role::Serving).filter(is_eligible);
+    let workers = Lane::ALL
+        .map(|lane| Vec::from_iter(eligible.clone().filter(|node| node.lane == Some(lane)).map(|node| node.id)));
+    let mut assignments = std::array::from_fn(|index| plan_lane(metadata, &workers[index], &current[index]));
+    if metadata.copies.is_empty() {
+        // Nothing has to hydrate, so both lanes can change at once.
+        Lane::ALL.iter().for_each(|_| separate_zones(metadata, &workers, &mut assignments));
+    } else if !current.iter().flatten().any(|range| range.is_retiring) {
+        separate_zones(metadata, &workers, &mut assignments);
+    }
+    let mut ranges = Vec::new();
+    for ((lane, current), assignments) in Lane::ALL.into_iter().zip(current).zip(assignments) {
+        if !assignments.is_empty() && !metadata.copies.is_empty() {
+            let replaced = current.into_iter().filter(|range| !assignments.contains(&(range.range, range.node)));
+            ranges.extend(replaced.map(|range| ServingRange { is_retiring: true, ..range }));
+        }
+        ranges.extend(assignments.into_iter().map(|(range, node)| ServingRange {
+            range,
+            node,
+            lane,
+            is_retiring: false,
+        }));
+    }
+    ranges
+}
+
+/// Splits the hashes among the eligible `workers` of one lane, whose live workers hold `current`.
+fn plan_lane(metadata: &Metadata, workers: &[NodeId], current: &[ServingRange]) -> Vec<Assignment> {
     if workers.is_empty() || current.is_empty() || metadata.copies.is_empty() {
-        return split_evenly(&workers).into_iter().map(build_range).collect();
+        return split_evenly(workers);
     }
     let existing = current.iter().filter(|range| !range.is_retiring && workers.contains(&range.node));
     let existing: Vec<_> = existing.map(|range| (range.range, range.node)).collect();
-    let mut plan = LanePlan::cover_hashes(&existing, &workers);
+    let mut plan = LanePlan::cover_hashes(&existing, workers);
     // With one move at a time, a worker holds at most its old and its new share.
     if !current.iter().any(|range| range.is_retiring) {
         plan.balance_shares();
     }
-    let assignments = plan.into_assignments();
-    let replaced = current.into_iter().filter(|range| !assignments.contains(&(range.range, range.node)));
-    let retiring = replaced.map(|range| ServingRange { is_retiring: true, ..range });
-    retiring.chain(assignments.iter().copied().map(build_range)).collect()
+    plan.into_assignments()
 }
 
 /// Lists, for each copy and each interval between two bounds of ranges, the partitions that contain the interval.

@@ -27,6 +27,7 @@ mod placement;
 mod reconciler;
 mod register;
 mod serving_ranges;
+mod serving_zones;
 mod slow_replicas;
 mod stage_planning;
 mod state;

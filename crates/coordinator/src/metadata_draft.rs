@@ -107,7 +107,7 @@ impl MetadataDraft {
     }
 
     fn register_node(&mut self, registration: Registration) -> SqlResult<()> {
-        let Registration { name, role, address, coordinator_index, cluster, is_draining } = registration;
+        let Registration { name, role, address, coordinator_index, cluster, is_draining, zone } = registration;
         let existing = self.metadata.find_node(&name).cloned();
         let is_same_node =
             |node: &NodeDescriptor| node.role == role && coordinator_index.is_none_or(|index| index == node.id.0);
@@ -147,6 +147,7 @@ impl MetadataDraft {
             has_stored_identity: true,
             lost_cut: None,
             process_id_range,
+            zone,
         }))
     }
 
@@ -176,14 +177,7 @@ mod tests {
         let mut metadata = Metadata::default();
         let mut register_frontend = |name: &str, last_node_id| {
             let mut draft = MetadataDraft::new(&metadata, last_node_id, 1);
-            let registration = Registration {
-                name: name.into(),
-                role: Role::Frontend,
-                address: String::new(),
-                coordinator_index: None,
-                cluster: None,
-                is_draining: false,
-            };
+            let registration = Registration::new(name, Role::Frontend, "");
             draft.register_node(registration).unwrap();
             metadata = draft.metadata;
             metadata.find_node(name).unwrap().process_id_range.unwrap()

@@ -9,7 +9,7 @@ use tidemark_catalog::metadata::{
     LogDescriptor, Metadata, MetadataChange, NodeDescriptor, NodeStatus, Role, has_majority,
 };
 use tidemark_protocol::operation::{Cause, Subject, WaitReason};
-use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp};
+use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp, planted};
 
 use crate::generations::Review;
 use crate::reconciler::{Action, Operation, Proposals, Replica};
@@ -95,7 +95,8 @@ impl<'a> Loads<'a> {
     }
 }
 
-/// Chooses the one of `candidates` outside `replicas` with the least rank, in another lane and on another host if possible.
+/// Chooses the one of `candidates` outside `replicas` with the least rank. If possible it is in another zone, then in
+/// another lane, and then on another host.
 pub(crate) fn choose_worker<Rank: Ord>(
     metadata: &Metadata,
     candidates: &[NodeId],
@@ -105,7 +106,12 @@ pub(crate) fn choose_worker<Rank: Ord>(
     let get_host = |node: NodeId| Some(metadata.get_node(node)?.get_host());
     candidates.iter().copied().filter(|node| !replicas.contains(node)).min_by_key(|node| {
         let shares_host = replicas.iter().any(|replica| get_host(*replica) == get_host(*node));
-        (shares_lane(metadata, replicas, *node), shares_host, rank_node(*node))
+        (
+            metadata.count_zone_peers(replicas, *node),
+            shares_lane(metadata, replicas, *node),
+            shares_host,
+            rank_node(*node),
+        )
     })
 }
 
@@ -141,12 +147,13 @@ pub(crate) fn place_logs(
             && health.are_archives_complete(id)
         {
             changes.push(MetadataChange::SetLog(id, LogDescriptor { retiring: Vec::new(), ..log.clone() }));
-        } else if let Some(leaving) = find_leaving_member(metadata, id, log, is_committed, health) {
-            let cause = if health.is_lost(leaving, id) { Cause::LostRedundancy } else { Cause::Drain };
+        } else if let Some(Replacement { leaving, cause, candidates }) =
+            find_replacement(review, id, is_committed, &workers)
+        {
             let estimate = build_log_operation(review, id, cause, &[], leaving).demands[&leaving];
             let lacks_memory =
                 |node| free_bytes.get(&node).is_some_and(|free_bytes| *free_bytes < estimate.memory_bytes);
-            let Some(joining) = choose_joining_member(id, leaving, &workers, &loads, lacks_memory, health) else {
+            let Some(joining) = choose_joining_member(id, leaving, &candidates, &loads, lacks_memory, health) else {
                 continue;
             };
             if !lacks_memory(joining) {
@@ -244,6 +251,39 @@ fn rebalance_log_leaders(workers: &[NodeId], leaders: &Loads, replaced_logs: &[L
             MetadataChange::SetLog(id, log)
         })
     })
+}
+
+/// A member that should leave a log, and the workers that may replace it.
+struct Replacement {
+    leaving: NodeId,
+    cause: Cause,
+    candidates: Vec<NodeId>,
+}
+
+/// Returns the most urgent replacement of a member of the log `id` by one of the eligible `workers`.
+fn find_replacement(
+    review: &Review<impl WorkerHealth>,
+    id: LogId,
+    is_committed: bool,
+    workers: &[NodeId],
+) -> Option<Replacement> {
+    let Review { metadata, health, .. } = *review;
+    let log = &metadata.logs[&id];
+    if let Some(leaving) = find_leaving_member(metadata, id, log, is_committed, health) {
+        let cause = if health.is_lost(leaving, id) { Cause::LostRedundancy } else { Cause::Drain };
+        return Some(Replacement { leaving, cause, candidates: workers.to_vec() });
+    }
+    let is_settled = log.is_initialized
+        && log.retiring.is_empty()
+        && log.replicas.iter().all(|node| workers.contains(node) && health.is_replica_complete(*node, id));
+    if !is_settled || !metadata.spans_zones(workers) || planted::is_active("log-stays-in-shared-zone") {
+        return None;
+    }
+    // The first member is the preferred leader, so a later one leaves.
+    let leaving = *log.replicas.iter().rfind(|node| metadata.count_zone_peers(&log.replicas, **node) > 0)?;
+    let mut candidates = list_healthy_workers(workers, health);
+    candidates.retain(|node| !log.replicas.contains(node) && metadata.count_zone_peers(&log.replicas, *node) == 0);
+    Some(Replacement { leaving, cause: Cause::SharedZone, candidates })
 }
 
 /// Returns a lost or draining member to replace. Until `log.replicas` are the committed voters (`is_committed`), the data

@@ -8,21 +8,27 @@ use std::collections::BTreeSet;
 
 use tidemark_catalog::metadata::{Metadata, NodeDescriptor, Role};
 
-/// Returns the failure domains of `node`, widest first. Everything below compares them in this order.
-fn list_failure_domains(node: &NodeDescriptor) -> [&str; 1] {
-    [node.get_host()]
+/// The failure domains of a deployment.
+#[derive(Clone, Copy)]
+struct Domains {
+    /// Whether the widest domains are zones. Otherwise they are hosts.
+    has_zones: bool,
 }
 
-/// Returns how many of `nodes` are in each failure domain of `node`.
-fn count_neighbors(nodes: &[&NodeDescriptor], node: &NodeDescriptor) -> Vec<usize> {
-    let count_nodes = |(level, domain): (usize, &str)| {
-        nodes.iter().filter(|other| list_failure_domains(other)[level] == domain).count()
-    };
-    list_failure_domains(node).into_iter().enumerate().map(count_nodes).collect()
-}
+impl Domains {
+    fn get_widest(self, node: &NodeDescriptor) -> &str {
+        node.zone.as_deref().filter(|_| self.has_zones).unwrap_or(node.get_host())
+    }
 
-fn count_widest_domains(nodes: &[&NodeDescriptor]) -> usize {
-    BTreeSet::from_iter(nodes.iter().map(|node| list_failure_domains(node)[0])).len()
+    /// Returns how many of `nodes` are in the widest domain of `node`, and how many on its host.
+    fn count_neighbors(self, nodes: &[&NodeDescriptor], node: &NodeDescriptor) -> (usize, usize) {
+        let domain_count = nodes.iter().filter(|other| self.get_widest(other) == self.get_widest(node)).count();
+        (domain_count, nodes.iter().filter(|other| other.get_host() == node.get_host()).count())
+    }
+
+    fn count_widest(self, nodes: &[&NodeDescriptor]) -> usize {
+        BTreeSet::from_iter(nodes.iter().map(|node| self.get_widest(node))).len()
+    }
 }
 
 /// Returns the sorted names of the best set. One of `members` that is not healthy stays unless a node can replace it.
@@ -37,15 +43,17 @@ pub(crate) fn choose_witnesses(
     let coordinators = Vec::from_iter(metadata.list_nodes(Role::Coordinator));
     let workers = Vec::from_iter(metadata.list_nodes(Role::Ingest).filter(is_staying));
     let eligible = Vec::from_iter(workers.iter().copied().filter(|node| is_eligible(node)));
+    let domains = Domains { has_zones: metadata.spans_zones(&Vec::from_iter(workers.iter().map(|node| node.id))) };
     // A third worker that is down does not displace the tiebreaker.
     let has_tiebreaker =
         members.iter().filter_map(|name| metadata.find_node(name)).any(|node| node.role != Role::Ingest);
     let needs_tiebreaker = workers.len() == 2
-        || count_widest_domains(&workers) == 2
+        || domains.count_widest(&workers) == 2
         || (has_tiebreaker && workers.len() > 2 && eligible.len() < 3);
     let log_workers = BTreeSet::from_iter(metadata.logs.values().flat_map(|log| &log.replicas));
-    let log_hosts =
-        BTreeSet::from_iter(workers.iter().filter(|node| log_workers.contains(&node.id)).map(|node| node.get_host()));
+    let log_domains = BTreeSet::from_iter(
+        workers.iter().filter(|node| log_workers.contains(&node.id)).map(|node| domains.get_widest(node)),
+    );
 
     let mut chosen: Vec<&NodeDescriptor> = Vec::new();
     while chosen.len() < if eligible.len() >= 5 && !needs_tiebreaker { 5 } else { 3 } {
@@ -60,17 +68,25 @@ pub(crate) fn choose_witnesses(
             // The snapshot of a coordinator's machine would roll the witness back too.
             let coordinator_count = coordinators.iter().filter(|other| other.get_host() == node.get_host()).count();
             let has_coordinator = coordinator_count > 0;
-            // A host with two of three members is indispensable, so choose one that writes need anyway.
-            let makes_majority = chosen.len() == 2 && chosen.iter().any(|other| other.get_host() == node.get_host());
-            let dependence = makes_majority.then(|| Reverse((coordinator_count, log_hosts.contains(node.get_host()))));
+            // A domain with two of three members is indispensable, so choose one that writes need anyway.
+            let makes_majority = chosen.len() == 2 && domains.count_neighbors(&chosen, node).0 > 0;
+            let dependence =
+                makes_majority.then(|| Reverse((coordinator_count, log_domains.contains(domains.get_widest(node)))));
             let is_new = !members.contains(&node.name);
-            (!is_eligible(node), count_neighbors(&chosen, node), role_index, has_coordinator, dependence, is_new)
+            (
+                !is_eligible(node),
+                domains.count_neighbors(&chosen, node),
+                role_index,
+                has_coordinator,
+                dependence,
+                is_new,
+            )
         });
         let Some(best) = best else { break };
         chosen.push(best);
     }
     // Of five members in three domains, three can share one. The first three share none.
-    if count_widest_domains(&chosen) >= 3 && chosen.iter().any(|node| count_neighbors(&chosen, node)[0] >= 3) {
+    if domains.count_widest(&chosen) >= 3 && chosen.iter().any(|node| domains.count_neighbors(&chosen, node).0 >= 3) {
         chosen.truncate(3);
     }
     // The last member of an even number would raise the majority and tolerate no further failure.

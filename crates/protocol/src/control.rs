@@ -176,6 +176,16 @@ pub struct Registration {
     pub cluster: Option<(String, u32)>,
     /// Whether the node drains from the start, and so leaves the deployment once its process has ended.
     pub is_draining: bool,
+    /// The failure domain above its host.
+    pub zone: Option<String>,
+}
+
+impl Registration {
+    /// Returns the registration of a node without any of the optional properties.
+    pub fn new(name: impl Into<String>, role: Role, address: impl Into<String>) -> Self {
+        let (name, address) = (name.into(), address.into());
+        Self { name, role, address, coordinator_index: None, cluster: None, is_draining: false, zone: None }
+    }
 }
 
 /// Identifies one attempt to change the metadata. At most one cut applies it, however often it is sent.

@@ -26,6 +26,8 @@ pub enum Cause {
     Overload,
     /// A range has no replica in one lane.
     MissingLane,
+    /// One zone has a majority of a log, or all replicas of a range.
+    SharedZone,
     /// A worker drains.
     Drain,
     /// The `PARTITIONS` option has changed.
@@ -49,6 +51,7 @@ impl Cause {
             Self::LostRedundancy => ("rebuild", "lost redundancy"),
             Self::Overload => ("split", "overload"),
             Self::MissingLane => ("replicate", "missing lane"),
+            Self::SharedZone => ("move", "shared zone"),
             Self::Drain => ("move", "drain"),
             Self::PartitionsOption => ("repartition", "partitions option"),
             Self::MemoryShortage => ("move", "memory shortage"),

@@ -11,12 +11,18 @@ const MAX_SEED: u64 = 8;
 /// The longer schedules repeat one step for the sake of real processes. Here a further seed is cheaper.
 const MAX_STEP_COUNT: usize = 3;
 /// The bugs that cost only availability. For all others, only a wrong answer counts as a detection.
-const OUTAGE_BUGS: &[&str] =
-    &["token-of-start-epoch", "unreachable-leader-stays", "both-lanes-disturbed", "permanent-write-limit"];
+const OUTAGE_BUGS: &[&str] = &[
+    "token-of-start-epoch",
+    "unreachable-leader-stays",
+    "log-stays-in-shared-zone",
+    "both-lanes-disturbed",
+    "permanent-write-limit",
+];
 
 /// Each of these disables or weakens the fix of a fault that a release had.
 const DISABLED_FIXES: &[PlantedBug] = &[
     PlantedBug { name: "both-lanes-disturbed", faults: &[(Repartition, Frontend); 3] },
+    PlantedBug { name: "log-stays-in-shared-zone", faults: &[(ZoneLoss, Ingest); 3] },
     PlantedBug { name: "unchecked-incarnation", faults: &[(DuplicateOfPausedProcess, Ingest)] },
     PlantedBug { name: "token-without-epoch", faults: &[(Fork, CoordinatorLeader)] },
     PlantedBug { name: "token-past-end-of-epoch", faults: &[(Fork, CoordinatorLeader)] },

@@ -63,7 +63,7 @@ fn build_stalls((probability, max_ms): (f64, u64)) -> Stalls {
 fn needs_disk_space(fault: &Fault, seed: u64) -> bool {
     use FaultKind::*;
     match fault.kind {
-        Replacement | WitnessReplacement | Restore | Fork => true,
+        Replacement | WitnessReplacement | ZoneLoss | Restore | Fork => true,
         // An ingest worker is ready only with its archives. Even seeds check the rest of its readiness.
         CorruptLog | CorruptCheckpoint | DuplicateProcess | DuplicateOfPausedProcess | ForeignDirectory => {
             fault.target == Target::Ingest && !seed.is_multiple_of(2)
@@ -139,6 +139,7 @@ impl Scenario {
             spare_count: if rand::random_bool(RELAY_PROBABILITY) { SPARE_WORKER_COUNT } else { 0 },
             frontend_count: choose_value(&[2, 2, 3]),
             serving_count: choose_value(&[0, 0, 0, 1, 2, 4]),
+            has_zones: rand::random_bool(0.25),
         };
         let mut environment = Config {
             network_delay: build_stalls(choose_value(&[(0.0, 0), (0.3, 1), (1.0, 3), (0.02, 20)])),

@@ -74,8 +74,8 @@ fn spawn_coordinator(options: Options, directory: &Path, index: usize) -> anyhow
 async fn register_node(options: Options, name: String, role: Role) -> anyhow::Result<(Network, ControlClient)> {
     let network = Network::bind(NetworkConfig::for_loopback(&name, "tidemark")).await?;
     let cluster = (role == Role::Compute).then(|| ("default".into(), 1));
-    let address = network.get_address().into();
-    let registration = Some(Registration { name, role, address, coordinator_index: None, cluster, is_draining: false });
+    let address = network.get_address().to_owned();
+    let registration = Some(Registration { cluster, ..Registration::new(name, role, address) });
     let config = ControlConfig { coordinator_addresses: list_addresses(options.port), registration };
     network.set_deployment_identity(tidemark::fetch_identity(&network, &config.coordinator_addresses).await?);
     let control = ControlClient::start(&network, config).await?;

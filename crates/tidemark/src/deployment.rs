@@ -123,15 +123,8 @@ impl TargetOptions {
     pub async fn register_tool(&self, name: &str) -> anyhow::Result<NodeContext> {
         let (network, Deployment { deployment_id, coordinator_addresses }, deployment_identity) =
             self.bind_network().await?;
-        let address = network.get_address().into();
-        let registration = Registration {
-            name: name.into(),
-            role: Role::Frontend,
-            address,
-            coordinator_index: None,
-            cluster: None,
-            is_draining: true,
-        };
+        let registration =
+            Registration { is_draining: true, ..Registration::new(name, Role::Frontend, network.get_address()) };
         let control = start_control(&network, &coordinator_addresses, Some(registration)).await?;
         // A new process has no catalog of an earlier cut, so it could read nothing before the next publication.
         let deadline = tokio::time::Instant::now() + WITNESS_TIMEOUT;

@@ -90,3 +90,8 @@ async fn promises_hold_while_views_are_repartitioned() {
         [UnreplicatedCompute, CoordinatorLeader, ReplicatedCompute, UnreplicatedCompute].map(|target| (Kill, target));
     check_schedule(&add_repartitioning(build_schedule(&faults))).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_zones_serve_while_the_third_is_lost() {
+    check_faults(&[(ZoneLoss, Ingest)]).await;
+}

@@ -184,6 +184,7 @@ impl Cluster {
             }
             _ => vec!["--cluster=spare".into()],
         });
+        arguments.extend(self.topology.has_zones.then(|| format!("--zone=zone-{}", self.topology.get_zone(node))));
         arguments.extend((role == "compute").then(|| "--threads=2".into()));
         arguments.extend(self.options.node_flags.iter().filter(|flag| flag.0 == role).map(|flag| flag.1.clone()));
         // A frontend's cache would answer most of the lookups that are meant for serving workers.

@@ -237,7 +237,9 @@ impl Run {
 pub async fn run_schedule(options: &RunOptions, schedule: &[Step]) -> anyhow::Result<RunResult> {
     let has_serving_workers = schedule.iter().flatten().any(|fault| fault.target == Target::Serving);
     let default_topology = if has_serving_workers { Topology::WITH_SERVING } else { Topology::DEFAULT };
-    let mut run = Run::start(options, options.topology.unwrap_or(default_topology)).await?;
+    let mut topology = options.topology.unwrap_or(default_topology);
+    topology.has_zones |= schedule.iter().flatten().any(|fault| fault.kind == FaultKind::ZoneLoss);
+    let mut run = Run::start(options, topology).await?;
     let result = async {
         for step in schedule {
             run.run_step(step, options.settle_time).await.map_err(|error| error.context(format!("after {step:?}")))?;

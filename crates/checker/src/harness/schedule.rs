@@ -125,6 +125,9 @@ pub enum FaultKind {
     RestartWithoutPeer,
     /// The same with an older disk, after the two have committed entries that no cut names.
     RollbackWithoutPeer,
+    /// Once no zone is indispensable, all nodes in the node's zone are killed or cut off. Every log must accept writes, and
+    /// a replicated view must answer, before they return.
+    ZoneLoss,
     /// Each ingest worker in turn is down for longer than the node timeout, and returns with an empty disk.
     WitnessReplacement,
     /// In a second deployment, DDL runs while most witnesses are down. If it is acknowledged, they return with coordinators
@@ -266,7 +269,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[QuorumPartition, QuorumLoss], &[Target::CoordinatorLeader]);
     add_types(&[QuorumLoss], &[Target::CoordinatorFollower]);
     add_types(&[RestartWithoutPeer, RollbackWithoutPeer], &[Target::Ingest]);
-    add_types(&[WitnessReplacement], &[Target::Ingest]);
+    add_types(&[WitnessReplacement, ZoneLoss], &[Target::Ingest]);
     add_types(
         &[RollbackWithoutWitnesses, RollbackWithEmptyWitness, RollbackWithPausedFrontend],
         &[Target::CoordinatorLeader],

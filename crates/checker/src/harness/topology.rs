@@ -24,6 +24,8 @@ pub struct Topology {
     pub frontend_count: usize,
     /// With two in each lane, a range can move within its lane.
     pub serving_count: usize,
+    /// Whether the nodes have a `--zone`. A schedule that loses a zone sets it.
+    pub has_zones: bool,
 }
 
 impl Topology {
@@ -36,6 +38,7 @@ impl Topology {
         spare_count: 0,
         frontend_count: 2,
         serving_count: 0,
+        has_zones: false,
     };
     /// The same with serving workers.
     pub const WITH_SERVING: Self = Self { serving_count: 4, ..Self::DEFAULT };
@@ -85,6 +88,12 @@ impl Topology {
         ];
         let role = roles.into_iter().find(|(_, nodes)| node >= nodes.start);
         role.map_or(("coordinator", node), |(role, nodes)| (role, node - nodes.start))
+    }
+
+    /// Returns the index of the zone of `node`. Replicated workers that advertise one host share one.
+    pub fn get_zone(self, node: usize) -> usize {
+        let zone_count = if self.list_replicated_workers().contains(&node) { LANE_COUNT } else { MIN_REDUNDANT_COUNT };
+        self.get_role(node).1 % zone_count
     }
 
     /// Returns the `--name` of `node`.

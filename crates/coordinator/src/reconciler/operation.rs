@@ -74,7 +74,9 @@ impl Operation {
         match self.cause {
             Cause::Hydration | Cause::LostLastReplica => Priority::Immediate,
             Cause::LostRedundancy | Cause::Overload => Priority::Reserved,
-            Cause::MissingLane | Cause::Drain | Cause::PartitionsOption | Cause::MemoryShortage => Priority::Requested,
+            Cause::MissingLane | Cause::SharedZone | Cause::Drain | Cause::PartitionsOption | Cause::MemoryShortage => {
+                Priority::Requested
+            }
             Cause::HighCost | Cause::LowCost | Cause::UnevenLoad => Priority::Optional,
         }
     }

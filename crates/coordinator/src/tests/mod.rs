@@ -9,6 +9,7 @@ mod reconciler;
 mod requests;
 mod witnesses;
 mod worker_memory;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -128,14 +129,7 @@ impl Harness {
 
     fn register_node(&mut self, name: &str, role: Role) -> NodeId {
         let cluster = (role == Role::Compute).then(|| ("main".to_owned(), 1));
-        let registration = Registration {
-            name: name.into(),
-            role,
-            address: format!("{name}:1"),
-            coordinator_index: None,
-            cluster,
-            is_draining: false,
-        };
+        let registration = Registration { cluster, ..Registration::new(name, role, format!("{name}:1")) };
         self.submit_request(ChangeRequest::Register(registration));
         self.state.metadata.find_node(name).unwrap().id
     }
@@ -209,15 +203,7 @@ fn the_later_of_two_registrations_within_one_cut_succeeds() {
         let (mut harness, _) = start_with_log();
         let [earlier_id, later_id] = nonces.map(|nonce| harness.build_request_id(nonce));
         for (request_id, address) in [(earlier_id, "earlier:1"), (later_id, "later:1")] {
-            let (name, address) = ("a".into(), address.into());
-            let registration = Registration {
-                name,
-                role: Role::Ingest,
-                address,
-                coordinator_index: None,
-                cluster: None,
-                is_draining: false,
-            };
+            let registration = Registration::new("a", Role::Ingest, address);
             harness.leader.submit_request(request_id, ChangeRequest::Register(registration), harness.now_ms);
         }
         harness.commit_cut();
@@ -436,6 +422,7 @@ fn no_cut_after_a_registration_names_a_head_of_the_earlier_process() {
         address: "a:2".into(),
         coordinator_index: None,
         cluster: None,
+        zone: None,
         is_draining: false,
     };
     harness.leader.submit_request(
@@ -475,14 +462,7 @@ fn each_lane_has_its_own_machines_and_one_replica_of_every_view() {
     let mut harness = Harness::new();
     for (host, port) in [("a", 1), ("a", 2), ("b", 1), ("b", 2)] {
         let (name, cluster) = (format!("{host}:{port}"), Some(("main".to_owned(), 2)));
-        let registration = Registration {
-            address: name.clone(),
-            name,
-            role: Role::Compute,
-            coordinator_index: None,
-            cluster,
-            is_draining: false,
-        };
+        let registration = Registration { cluster, ..Registration::new(&name, Role::Compute, &name) };
         harness.submit_request(ChangeRequest::Register(registration));
     }
     harness.execute_ddl("CREATE MATERIALIZED VIEW base AS SELECT 1 AS a");
@@ -510,14 +490,7 @@ fn each_lane_has_its_own_machines_and_one_replica_of_every_view() {
 fn log_leaders_spread_over_hosts_with_different_numbers_of_workers() {
     let mut harness = Harness::new();
     for name in ["a:1", "a:2", "a:3", "a:4", "b:1", "c:1"].map(str::to_owned) {
-        let registration = Registration {
-            address: name.clone(),
-            name,
-            role: Role::Ingest,
-            coordinator_index: None,
-            cluster: None,
-            is_draining: false,
-        };
+        let registration = Registration::new(&name, Role::Ingest, &name);
         harness.submit_request(ChangeRequest::Register(registration));
     }
     harness.execute_ddl("CREATE TABLE scans (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 5");

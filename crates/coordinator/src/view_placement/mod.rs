@@ -270,9 +270,7 @@ impl Placer<'_> {
             (self.count_siblings(range, node), load, is_remote)
         };
         let is_useful = |node| {
-            !workers.has_lanes
-                || kept.len() + 1 < workers.replica_count
-                || workers.is_satisfied_by(self.metadata, &[kept, &[node]].concat())
+            kept.len() + 1 < workers.replica_count || workers.is_satisfied_by(self.metadata, &[kept, &[node]].concat())
         };
         let fitting =
             workers.nodes.iter().copied().filter(|node| !self.lacks_memory(range, *node, 1) && is_useful(*node));
@@ -315,7 +313,9 @@ impl Placer<'_> {
                 // Among equally loaded workers the oldest replica leaves, which completes the move of an earlier leader.
                 let rank_surplus = |node: NodeId| {
                     let is_replaced = self.replaced.contains(&(range.get_subject(), (range.index, node)));
+                    let others = Vec::from_iter(kept.iter().copied().filter(|other| *other != node));
                     (
+                        workers.is_satisfied_by(metadata, &others),
                         shares_lane(metadata, &kept, node),
                         is_replaced,
                         self.count_siblings(range, node),

@@ -96,7 +96,8 @@ impl Range<'_> {
         } else if running_count < workers.replica_count && !awaits_second_lane {
             Cause::LostRedundancy
         } else if running.clone().all(|node| workers.nodes.contains(node)) {
-            Cause::MissingLane
+            let shares_zone = running_count > 1 && workers.lacks_zone(metadata, replicas);
+            if shares_zone { Cause::SharedZone } else { Cause::MissingLane }
         } else {
             Cause::Drain
         }

@@ -62,6 +62,14 @@ impl Placer<'_> {
         }
     }
 
+    /// Returns whether `target` can take the replica of `range` from `source` without leaving all replicas in one zone.
+    fn can_move(&self, range: &Range, source: NodeId, target: NodeId) -> bool {
+        let replicas = range.get_replicas();
+        let moved = replicas.iter().map(|node| if *node == source { target } else { *node });
+        !replicas.contains(&target)
+            && (!self.metadata.spans_zones(replicas) || self.metadata.spans_zones(&Vec::from_iter(moved)))
+    }
+
     /// Counts `range` on `target` in place of `source`, and returns the addition of that surplus replica.
     fn propose_move(
         &mut self,
@@ -89,7 +97,7 @@ impl Placer<'_> {
     ) -> Option<(usize, NodeId)> {
         let local = ranges.iter().enumerate().filter(|(_, range)| range.get_replicas().contains(&source));
         let moves = local.filter_map(|(position, range)| {
-            let others = workers.iter().filter(|node| !range.get_replicas().contains(node));
+            let others = workers.iter().filter(|node| self.can_move(range, source, **node));
             let (free_bytes, target) = others.filter_map(|node| Some((*self.free_bytes.get(node)?, *node))).max()?;
             // A stopped view justifies less headroom than an uneven load does.
             let state_bytes = range.required.state_bytes;
@@ -108,7 +116,7 @@ impl Placer<'_> {
         ranges.iter().enumerate().find_map(|(position, range)| {
             let count_siblings = |node: &NodeId| self.count_siblings(range, *node);
             let source = range.get_replicas().iter().find(|node| count_siblings(node) > 1 && workers.contains(node))?;
-            let others = workers.iter().filter(|node| !range.get_replicas().contains(node));
+            let others = workers.iter().filter(|node| self.can_move(range, *source, **node));
             let others = others.filter(|node| !self.lacks_memory(range, **node, MOVE_HEADROOM_FACTOR));
             let target = others.min_by_key(|node| (count_siblings(node), self.get_load(**node)))?;
             (count_siblings(source) >= count_siblings(target) + 2).then_some((position, *source, *target))
@@ -158,7 +166,7 @@ impl Placer<'_> {
         let gap = self.get_load(source).checked_sub(self.get_load(target))?;
         let candidates = local.filter(|(_, range)| {
             2 * range.weight <= gap
-                && !range.get_replicas().contains(&target)
+                && self.can_move(range, source, target)
                 && !self.lacks_memory(range, target, MOVE_HEADROOM_FACTOR)
                 && self.count_siblings(range, target) < self.count_siblings(range, source).max(1)
                 && (gap >= self.get_load(target) || !is_chained(range))

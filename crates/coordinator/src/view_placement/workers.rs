@@ -15,6 +15,9 @@ pub(crate) struct ClusterWorkers {
     pub replica_count: usize,
     /// Whether each range needs a replica in both lanes.
     pub(super) has_lanes: bool,
+    /// Whether each range needs replicas in two zones. Workers that span both lanes and two zones include a pair that
+    /// differs in both, so the two requirements never conflict.
+    has_zones: bool,
 }
 
 impl ClusterWorkers {
@@ -26,7 +29,8 @@ impl ClusterWorkers {
         let nodes: Vec<_> =
             workers.filter(|node| is_shared || is_member(node)).filter(is_eligible).map(|node| node.id).collect();
         let replica_count = (cluster.replication_factor as usize).min(nodes.len().max(1));
-        Self { has_lanes: replica_count > 1 && spans_lanes(metadata, &nodes), nodes, replica_count }
+        let has_zones = replica_count > 1 && metadata.spans_zones(&nodes);
+        Self { has_lanes: replica_count > 1 && spans_lanes(metadata, &nodes), has_zones, nodes, replica_count }
     }
 
     pub(crate) fn for_view(metadata: &Metadata, view: &MaterializedView) -> Option<Self> {
@@ -51,7 +55,14 @@ impl ClusterWorkers {
     }
 
     pub(super) fn is_satisfied_by(&self, metadata: &Metadata, replicas: &[NodeId]) -> bool {
-        replicas.len() >= self.replica_count && (!self.has_lanes || spans_lanes(metadata, replicas))
+        replicas.len() >= self.replica_count
+            && (!self.has_lanes || spans_lanes(metadata, replicas))
+            && !self.lacks_zone(metadata, replicas)
+    }
+
+    /// Returns whether `replicas` are in one zone, and the workers are not.
+    pub(super) fn lacks_zone(&self, metadata: &Metadata, replicas: &[NodeId]) -> bool {
+        self.has_zones && !metadata.spans_zones(replicas)
     }
 }
 

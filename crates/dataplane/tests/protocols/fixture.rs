@@ -129,6 +129,7 @@ impl Deployment {
             has_stored_identity: true,
             lost_cut: None,
             process_id_range: None,
+            zone: None,
             status: NodeStatus::Up,
             is_draining: false,
             lane: None,

@@ -75,6 +75,7 @@ fn list_metadata_changes() -> Vec<MetadataChange> {
         has_stored_identity: true,
         lost_cut: Some(3),
         process_id_range: Some(4),
+        zone: Some("z".into()),
     };
     let log = LogDescriptor {
         replicas: vec![NODE],
@@ -226,6 +227,7 @@ fn control_messages_keep_their_bytes() {
         coordinator_index: Some(2),
         cluster: Some(("c".into(), 3)),
         is_draining: true,
+        zone: Some("z".into()),
     };
     let dependencies = CatalogDependencies {
         is_restore: true,

@@ -74,6 +74,9 @@ fn record_nodes(metadata: &Metadata) {
         let is_up = node.status == NodeStatus::Up;
         gauge!("tidemark_node_up", "node" => node.name.clone(), "role" => node.role.to_string()).set(u8::from(is_up));
     }
+    for (group, zone) in metadata.list_indispensable_zones() {
+        gauge!("tidemark_indispensable_zone", "group" => group, "zone" => zone.to_owned()).set(1);
+    }
     for (log, descriptor) in metadata.logs.iter() {
         let missing_count = descriptor.replicas.len() - count_live_nodes(metadata, &descriptor.replicas);
         gauge!("tidemark_log_missing_replicas", "log" => log.to_string()).set(missing_count as f64);

@@ -262,12 +262,10 @@ impl BoundNode {
             control.wait_until_reachable(&options.name, network.get_address()).await;
         }
         let registration = Registration {
-            name: options.name.clone(),
-            role: options.role,
-            address: network.get_address().into(),
             coordinator_index,
             cluster: (options.role == Role::Compute).then_some((options.cluster, options.replication_factor)),
-            is_draining: false,
+            zone: options.zone,
+            ..Registration::new(&options.name, options.role, network.get_address())
         };
         control.register_node(registration).await?;
         monitor.set_control(&control);

@@ -49,6 +49,9 @@ pub struct NodeOptions {
     /// The directory that `tidemark certificates` created. Enables mutual TLS between nodes, HTTPS and TLS for SQL.
     #[arg(long)]
     pub certificates_dir: Option<PathBuf>,
+    /// The failure domain above the host, such as an availability zone or a rack. Replicas are spread over zones.
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub zone: Option<String>,
     /// The cluster of a compute worker. It is created if it does not exist.
     #[arg(long, default_value = "main")]
     pub cluster: String,

@@ -12,6 +12,7 @@ mod paused_commit;
 mod quorum;
 mod rollback;
 mod serving;
+mod zones;
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -274,6 +275,7 @@ impl Injector<'_> {
             FaultKind::StalledPublication => self.stall_publication().await,
             FaultKind::RestartWithoutPeer => self.restart_without_peer(false).await?,
             FaultKind::RollbackWithoutPeer => self.restart_without_peer(true).await?,
+            FaultKind::ZoneLoss => self.lose_zone().await?,
             FaultKind::WitnessReplacement => self.replace_witnesses().await?,
             FaultKind::RollbackWithoutWitnesses
             | FaultKind::RollbackWithEmptyWitness
@@ -413,8 +415,11 @@ impl Injector<'_> {
 
     /// Waits for `/readyz` of the node's process that has `port_offset`.
     async fn wait_until_ready(&self, port_offset: u16) -> anyhow::Result<()> {
-        let (address, started_at) =
-            (self.cluster.network.get_address(self.node, HTTP_PORT + port_offset), Instant::now());
+        self.wait_until_node_ready(self.node, port_offset).await
+    }
+
+    async fn wait_until_node_ready(&self, node: usize, port_offset: u16) -> anyhow::Result<()> {
+        let (address, started_at) = (self.cluster.network.get_address(node, HTTP_PORT + port_offset), Instant::now());
         while let Err(error) = fetch_page(&*self.cluster.platform, address, "/readyz").await {
             // A worker gives this reason only if it has no other.
             if !self.cluster.has_space_for_archives() && error.to_string().contains("is copying history") {
@@ -423,7 +428,7 @@ impl Injector<'_> {
             ensure!(
                 started_at.elapsed() < RECOVERY_TIMEOUT,
                 "{} is not ready: {error:#}",
-                self.topology.get_node_name(self.node)
+                self.topology.get_node_name(node)
             );
             sleep(Duration::from_millis(50)).await;
         }
