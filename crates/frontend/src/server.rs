@@ -22,7 +22,7 @@ use crate::listener::{accept_clients, bind_listener, grow_descriptor_table};
 use crate::rewound_catalogs::RewoundCatalogs;
 use crate::security::Security;
 use crate::statement_cache::StatementCache;
-use crate::subscribe::EncodingCache;
+use crate::subscribe::{EncodingCache, PublicationTimer, StreamContext, SubscriberGroups};
 use crate::threads::{Destination, OwnedRuntime, SessionThread};
 use crate::{Config, Eviction, FrontendHandle};
 
@@ -48,7 +48,8 @@ pub struct Frontend {
     pub reads: ReadCoordinator,
     /// Serves sessions while they are away from their thread.
     pub source: ClusterSource,
-    pub streams: StreamClient,
+    pub streams: StreamContext,
+    pub subscriber_groups: SubscriberGroups,
     pub workers: IntrospectionClient,
     pub writes: WriteClient,
     pub admission: WriteAdmission,
@@ -67,7 +68,11 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
     let listener =
         bind_listener(config.sql_listen).with_context(|| format!("cannot listen on {}", config.sql_listen))?;
     grow_descriptor_table(&listener, config.max_connections);
-    let streams = StreamClient::with_write_delay(&node, SUBSCRIPTION_WRITE_DELAY);
+    let streams = StreamContext {
+        control: node.control.clone(),
+        client: StreamClient::with_write_delay(&node, SUBSCRIPTION_WRITE_DELAY),
+        timer: PublicationTimer::start(node.control.watch_published()),
+    };
     let read_runtime = OwnedRuntime::start_pool("read", worker_count, ThreadPriority::Interactive)?;
     let lookups = LookupMonitor::start(&node);
     let (cache, reads, peeks) = {
@@ -99,6 +104,7 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
         cache,
         _read_runtime: read_runtime,
         streams,
+        subscriber_groups: SubscriberGroups::default(),
         workers: IntrospectionClient::new(&node),
         writes: WriteClient::new(node.network.clone(), node.control.clone()),
         admission: WriteAdmission::start(node.control.clone()),

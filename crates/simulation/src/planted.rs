@@ -42,6 +42,12 @@ const STREAM_BUGS: [PlantedBug; 3] = [
     PlantedBug { name: "start-before-snapshot", faults: &[(Kill, ReplicatedCompute); 3] },
 ];
 
+/// Bugs of the streams that subscribers share.
+const SHARED_STREAM_BUGS: [PlantedBug; 2] = [
+    PlantedBug { name: "join-before-frontier", faults: &[(NoFault, Frontend); 3] },
+    PlantedBug { name: "unrouted-errors", faults: &[(NoFault, Frontend); 3] },
+];
+
 /// Each of these removes one rule of the witnesses.
 const WITNESS_BUGS: [PlantedBug; 4] = [
     PlantedBug { name: "witness-timeout", faults: &[(RollbackWithoutWitnesses, CoordinatorLeader)] },
@@ -57,6 +63,7 @@ pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
         .into_iter()
         .chain(DISABLED_FIXES.iter().copied())
         .chain(STREAM_BUGS)
+        .chain(SHARED_STREAM_BUGS)
         .chain(WITNESS_BUGS)
         .map(shorten_schedule)
 }

@@ -267,6 +267,8 @@ pub struct SubscribePlan {
     pub with_snapshot: bool,
     /// The `PROGRESS` option.
     pub with_progress: bool,
+    /// The `PROGRESS INTERVAL` option, which implies `with_progress`.
+    pub progress_interval_ms: Option<u64>,
     /// The `RESUME TOKEN` option, which implies `with_progress`.
     pub with_resume_token: bool,
     /// The `RESUME AFTER` option: a `text` that reads no column. It excludes `with_snapshot` and `as_of`.

@@ -31,6 +31,7 @@ mod resource_limits;
 mod security;
 mod serving;
 mod sessions;
+mod shared_streams;
 mod sql;
 mod subscribe;
 mod text_types;

@@ -95,7 +95,7 @@ async fn supervise_streams(client: Weak<ClientState>) {
 
 /// Opens update streams. Clones share one connection per worker.
 #[derive(Clone)]
-pub struct StreamClient(Arc<ClientState>);
+pub struct StreamClient(Arc<ClientState>, usize);
 
 impl StreamClient {
     /// Creates a client whose connections run on the current runtime.
@@ -132,7 +132,12 @@ impl StreamClient {
             consumers: Mutex::default(),
         });
         tidemark_runtime::spawn(supervise_streams(Arc::downgrade(&state)));
-        Self(state)
+        Self(state, options.max_message_bytes)
+    }
+
+    /// Returns a client with the same connections, and with another [`StreamOptions::max_message_bytes`].
+    pub fn limit_messages(&self, max_message_bytes: usize) -> Self {
+        Self(self.0.clone(), max_message_bytes)
     }
 
     /// Follows `sources` from `start`; callable from any thread. Their collections must be known to
@@ -207,6 +212,7 @@ impl StreamClient {
 
     fn open_consumer(&self, mut state: ConsumerState) -> UpdateStream {
         state.chunk_reservation.budget = self.0.chunk_budget.clone();
+        state.max_message_bytes = self.1;
         let consumer = Arc::new(Mutex::new(state));
         self.0.check_consumers(std::slice::from_ref(&consumer), false);
         self.0.consumers.lock().push(Arc::downgrade(&consumer));

@@ -10,7 +10,7 @@ use tidemark_protocol::replica::Refusal;
 use tidemark_protocol::stream::{
     StreamRequest, StreamSource, StreamStart, WINDOW_BYTES, measure_chunk_credit_bytes, measure_credit_bytes,
 };
-use tidemark_repr::memory::{MemoryReservation, NodeMemory};
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{NodeId, PartitionId, Timestamp, UpdateBatch, planted, prefetch_value};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -30,8 +30,6 @@ pub(super) const MIN_STALL_CHECKS: u32 = 5;
 /// The limit doubles with each switch that brings no progress, up to this.
 const MAX_STALL_CHECKS: u32 = 40;
 
-/// A backlog of this size is kept even if memory is short, so that a reader that keeps up is not suspended.
-const SMALL_BACKLOG_BYTES: usize = 16 << 10;
 /// A snapshot of this size takes nothing from its budget, so that large ones never delay it.
 const UNBUDGETED_SNAPSHOT_BYTES: usize = 256 << 10;
 
@@ -111,6 +109,7 @@ pub(super) struct ConsumerState {
     is_closed: bool,
     /// False only if every source has an attempt.
     may_lack_attempt: bool,
+    pub max_message_bytes: usize,
     snapshot_limit_bytes: usize,
     /// Covers the snapshot until it is delivered.
     snapshot_memory: MemoryReservation,
@@ -143,6 +142,7 @@ impl ConsumerState {
             sources: Vec::new(),
             is_closed: false,
             may_lack_attempt: true,
+            max_message_bytes: usize::MAX,
             snapshot_limit_bytes,
             snapshot_memory: MemoryReservation::default(),
             snapshot_budget: None,
@@ -383,12 +383,7 @@ impl ConsumerState {
         if self.is_awaited(index) {
             return self.backlog_memory.grow_to(byte_count).map(|()| true).map_err(StreamError::Failed);
         }
-        let has_spare_memory = || {
-            let reserved_bytes = NodeMemory::get_current().get_statement_pool().get_reserved_bytes();
-            self.backlog_memory.get_attainable_bytes() >= reserved_bytes + 2 * byte_count
-        };
-        if (byte_count <= SMALL_BACKLOG_BYTES || has_spare_memory()) && self.backlog_memory.grow_to(byte_count).is_ok()
-        {
+        if self.backlog_memory.try_grow_backlog(byte_count) {
             return Ok(true);
         }
         metrics::counter!("tidemark_stream_suspensions_total").increment(1);
@@ -567,7 +562,7 @@ impl ConsumerState {
         self.sources[index].is_suspended = false;
         let (source, start) = (self.sources[index].description.clone(), self.merger.get_resume_point(index));
         let route = StreamRoute { consumer: consumer.clone(), index };
-        let StreamOptions { write_delay, max_message_bytes } = context.options;
+        let (write_delay, max_message_bytes) = (context.options.write_delay, self.max_message_bytes);
         if !write_delay.is_zero() {
             link.send(&StreamRequest::AllowDelay { delay: write_delay });
         }

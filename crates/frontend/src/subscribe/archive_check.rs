@@ -41,11 +41,12 @@ async fn sum_updates(
     source: &Source,
     times: Range<Timestamp>,
 ) -> SqlResult<u64> {
-    let open_stream = |sources| frontend.streams.open_with_snapshot_summary(sources, times.start, summarize_chunk);
-    let mut stream = InputStream::open_with_stream(frontend, catalog, std::slice::from_ref(source), open_stream)?;
+    let open_stream =
+        |sources| frontend.streams.client.open_with_snapshot_summary(sources, times.start, summarize_chunk);
+    let mut stream = InputStream::open(&frontend.streams, catalog, std::slice::from_ref(source), open_stream)?;
     let (mut checksum, mut upper) = (0_u64, times.start);
     while upper < times.end {
-        let advance = stream.receive_advance().await.map_err(|error| error.to_sql_error(catalog))?;
+        let advance = stream.receive_advance(times.end).await.map_err(|error| error.to_sql_error(catalog))?;
         let batches = advance.updates.into_iter().map(|update| update.batch);
         let (summaries, changes): (Vec<_>, Vec<_>) =
             batches.filter(|batch| batch.timestamp < times.end).partition(|batch| batch.timestamp == times.start);

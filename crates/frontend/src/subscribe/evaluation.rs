@@ -79,6 +79,12 @@ impl Evaluation {
         self.failures.get_failure()
     }
 
+    /// Returns the least upper of the input that can give a change or a failure without any update.
+    pub fn get_due_time(&self) -> Timestamp {
+        let times = self.dataflow.get_dataflow().get_next_wakeup().into_iter().chain(self.failures.find_failure_time());
+        times.min().map_or(Timestamp::MAX, |time| time.saturating_add(1))
+    }
+
     pub fn get_state_bytes(&self) -> usize {
         let upsert_bytes = self.upsert_state.as_ref().map_or(0, UpsertState::get_byte_size);
         self.dataflow.get_dataflow().get_state_bytes() + self.failures.get_byte_size() + upsert_bytes

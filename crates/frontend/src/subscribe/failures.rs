@@ -75,13 +75,18 @@ impl FailureTracker {
     /// Records that all batches below `upper` have been pushed. Returns the upper of the spans so far.
     pub fn advance_upper(&mut self, upper: Timestamp) -> Timestamp {
         let Some(FailedInterval { lower, .. }) = self.interval else { return upper };
-        let timestamp = if lower == self.as_of { lower } else { lower.max(self.first_live_time) };
-        if timestamp < upper && self.failure.is_none() {
+        if let Some(timestamp) = self.find_failure_time().filter(|time| *time < upper && self.failure.is_none()) {
             // A peek reports the least error too.
             let error = self.errors.get_counts().keys().next().cloned();
             self.failure = error.map(|error| Failure { timestamp, error });
         }
         lower
+    }
+
+    /// Returns the time at which the present errors end the subscription, unless they are retracted by then.
+    pub fn find_failure_time(&self) -> Option<Timestamp> {
+        let lower = self.interval.as_ref()?.lower;
+        Some(if lower == self.as_of { lower } else { lower.max(self.first_live_time) })
     }
 
     /// Returns the error that follows the spans so far, once it is certain.

@@ -7,9 +7,18 @@
 //! # Invariant
 //!
 //! Every route has the same rows and the same errors at each timestamp, and a new stream starts exactly at the upper
-//! of the last advance that was returned. So a change of route loses and repeats nothing.
+//! of the last advance that was returned or consumed. So a change of route loses and repeats nothing.
+//!
+//! # Wake-ups
+//!
+//! An empty advance is dropped on the network thread until the reader's due time, because a later upper implies it. For a
+//! small advance with updates, the reader is woken only when it can deliver them, at their publication.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use tidemark_catalog::Catalog;
@@ -21,18 +30,44 @@ use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::{CollectionId, HashRange, PartitionId, SqlError, SqlResult, Timestamp, hash_key, planted};
 use tidemark_timeline::{Backoff, Lane};
 
-use crate::server::Frontend;
+use super::alarm::{Alarm, PublicationTimer};
 
 /// The time between two reviews of the route. It doubles with each stall, so that a subscriber whose frontend cannot
 /// reach a serving worker, or who is often behind, rarely pays for a change.
 const REVIEW_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(32));
 
+/// An idle reader receives an advance at this interval, so that it reviews its route.
+const MAX_IDLE_MS: Timestamp = 1000;
+/// The reader processes a larger advance while that waits for its publication.
+const MAX_DEFERRED_BYTES: usize = 16 << 10;
+
+/// What the streams of one frontend's subscriptions share.
+#[derive(Clone)]
+pub struct StreamContext {
+    pub control: ControlClient,
+    pub client: StreamClient,
+    pub timer: PublicationTimer,
+}
+
+impl StreamContext {
+    /// Returns the time whose publication shows that a stream at `upper` is behind.
+    fn get_stall_time(&self, upper: Timestamp) -> Timestamp {
+        upper.saturating_add(self.control.get_pace().get_stall_timeout_ms())
+    }
+
+    /// Returns whether a stream at `upper` is not behind.
+    pub fn is_current(&self, upper: Timestamp) -> bool {
+        self.control.get_published().timestamp < self.get_stall_time(upper)
+    }
+}
+
 /// One collection that a subscription reads.
-struct Input {
-    collection: CollectionId,
-    mfp: Option<Arc<Mfp>>,
+#[derive(Clone)]
+pub struct Input {
+    pub collection: CollectionId,
+    pub mfp: Option<Arc<Mfp>>,
     /// Those of its partitions whose rows can pass `mfp`.
-    partitions: Vec<PartitionId>,
+    pub partitions: Vec<PartitionId>,
 }
 
 impl Input {
@@ -96,13 +131,70 @@ fn list_sources(inputs: &[Input], route: &[RoutedPartition]) -> Vec<StreamSource
     route.iter().map(build_source).collect()
 }
 
+/// Returns the size of the updates of `advance`.
+pub fn measure_advance(advance: &StreamAdvance) -> usize {
+    advance.updates.iter().map(|update| update.batch.get_byte_size()).sum()
+}
+
+/// Returns whether it has processed an advance without errors, whose updates do not name their sources yet. It runs on a
+/// network thread, and only while the reader waits.
+pub type AdvanceConsumer = Arc<dyn Fn(&StreamAdvance) -> bool + Send + Sync>;
+
+/// What the reader of one [`UpdateStream`] shares with its network threads. The stream's lock orders the accesses.
+struct InlineState {
+    alarm: Arc<Alarm>,
+    due_time: AtomicU64,
+    /// The upper of the last advance that was not left to the reader.
+    consumed_upper: AtomicU64,
+    /// The time whose publication the stream's next wake-up waits for.
+    wakeup_time: AtomicU64,
+}
+
+impl InlineState {
+    /// Creates the state, and makes it handle the advances of `stream`.
+    fn attach_to(stream: &mut UpdateStream, alarm: &Arc<Alarm>, consumer: Option<AdvanceConsumer>) -> Arc<Self> {
+        let (due_time, consumed_upper, wakeup_time) = Default::default();
+        let state = Arc::new(Self { alarm: alarm.clone(), due_time, consumed_upper, wakeup_time });
+        let inline_state = state.clone();
+        stream.set_inline_handler(move |advance| inline_state.handle_advance(advance, consumer.as_ref()));
+        state
+    }
+
+    /// Returns `advance` if the reader needs it.
+    fn handle_advance(&self, advance: StreamAdvance, consumer: Option<&AdvanceConsumer>) -> Option<StreamAdvance> {
+        let due_time = self.due_time.load(Ordering::Relaxed);
+        let has_errors = advance.updates.iter().any(|update| !update.batch.errors.is_empty());
+        if advance.upper < due_time
+            && !has_errors
+            && consumer.map_or(advance.updates.is_empty(), |consume_advance| consume_advance(&advance))
+        {
+            self.consumed_upper.store(advance.upper, Ordering::Relaxed);
+            return None;
+        }
+        if consumer.is_none() && measure_advance(&advance) <= MAX_DEFERRED_BYTES {
+            let change_time = advance.updates.first().map_or(Timestamp::MAX, |update| update.batch.timestamp + 1);
+            self.wakeup_time.store(due_time.min(change_time), Ordering::Relaxed);
+        }
+        Some(advance)
+    }
+}
+
+impl Wake for InlineState {
+    fn wake(self: Arc<Self>) {
+        self.alarm.wake_at(self.wakeup_time.swap(0, Ordering::Relaxed));
+    }
+}
+
 /// The merged changes of the sources of a dataflow.
 pub struct InputStream {
-    control: ControlClient,
-    client: StreamClient,
-    inputs: Vec<Input>,
+    pub context: StreamContext,
+    pub inputs: Arc<[Input]>,
+    /// Wakes the reader.
+    pub alarm: Arc<Alarm>,
     route: Vec<RoutedPartition>,
     stream: UpdateStream,
+    inline_state: Arc<InlineState>,
+    consumer: Option<AdvanceConsumer>,
     /// The upper of the last advance that was returned, or 0 before the first.
     upper: Timestamp,
     next_review_upper: Timestamp,
@@ -110,45 +202,65 @@ pub struct InputStream {
 }
 
 impl InputStream {
-    /// Follows `sources` from `start`. It fails if their snapshots exceed `limit_bytes`.
-    pub fn open(
-        frontend: &Frontend,
-        catalog: &Catalog,
-        sources: &[Source],
-        start: StreamStart,
-        limit_bytes: usize,
-    ) -> SqlResult<Self> {
-        let open_stream = |sources| frontend.streams.open_with_snapshot_limit(sources, start, limit_bytes);
-        Self::open_with_stream(frontend, catalog, sources, open_stream)
-    }
-
     /// Follows `sources`, starting with the stream that `open_stream` returns for their partitions.
-    pub fn open_with_stream(
-        frontend: &Frontend,
+    pub fn open(
+        context: &StreamContext,
         catalog: &Catalog,
         sources: &[Source],
         open_stream: impl FnOnce(Vec<StreamSource>) -> UpdateStream,
     ) -> SqlResult<Self> {
-        let inputs = sources.iter().map(|source| Input::new(source, catalog)).collect::<SqlResult<Vec<_>>>()?;
+        let inputs = sources.iter().map(|source| Input::new(source, catalog)).collect::<SqlResult<_>>()?;
+        Ok(Self::new(context.clone(), inputs, context.timer.create_alarm(), open_stream))
+    }
+
+    /// Follows the changes of `inputs` from `upper` on.
+    pub fn resume(context: StreamContext, inputs: Arc<[Input]>, alarm: Arc<Alarm>, upper: Timestamp) -> Self {
+        let open_stream = |sources| context.client.open(sources, StreamStart::After { time: upper - 1 });
+        let mut stream = Self::new(context.clone(), inputs, alarm, open_stream);
+        stream.upper = upper;
+        stream
+    }
+
+    fn new(
+        context: StreamContext,
+        inputs: Arc<[Input]>,
+        alarm: Arc<Alarm>,
+        open_stream: impl FnOnce(Vec<StreamSource>) -> UpdateStream,
+    ) -> Self {
         let route = build_route(&inputs, |_| None);
-        Ok(Self {
-            control: frontend.node.control.clone(),
-            client: frontend.streams.clone(),
-            stream: open_stream(list_sources(&inputs, &route)),
+        let mut stream = open_stream(list_sources(&inputs, &route));
+        Self {
+            inline_state: InlineState::attach_to(&mut stream, &alarm, None),
+            consumer: None,
+            context,
             inputs,
+            alarm,
             route,
+            stream,
             upper: 0,
             next_review_upper: 0,
             backoff: REVIEW_BACKOFF,
-        })
+        }
     }
 
-    /// Waits for the next advance, whose updates name the sources of the dataflow. Cancel safe. An error is final.
-    pub async fn receive_advance(&mut self) -> Result<StreamAdvance, StreamError> {
-        let copied_advance = if self.uses_copies() { self.receive_from_copies().await } else { None };
-        let mut advance = match copied_advance {
-            Some(advance) => advance,
-            None => self.stream.recv().await?,
+    /// Offers advances to `consumer` before the reader, which is then woken without a wait for their publication.
+    pub fn set_consumer(&mut self, consumer: AdvanceConsumer) {
+        self.consumer = Some(consumer);
+        self.inline_state = InlineState::attach_to(&mut self.stream, &self.alarm, self.consumer.clone());
+    }
+
+    /// Waits for the next advance, whose updates name the sources of the dataflow. It may wait until `due_time` or the time
+    /// after an update is complete and published. Cancel safe. An error is final.
+    pub async fn receive_advance(&mut self, due_time: Timestamp) -> Result<StreamAdvance, StreamError> {
+        // The due time of the first advance is therefore past.
+        let due_time = due_time.min(self.upper.saturating_add(MAX_IDLE_MS));
+        let mut advance = loop {
+            match poll_fn(|context| self.poll_stream(context, due_time)).await {
+                Some(Ok(advance)) => break advance,
+                Some(Err(error)) if !self.uses_copies() => return Err(error),
+                // The collections report any real error.
+                _ => self.leave_copies(),
+            }
         };
         for update in &mut advance.updates {
             let routed = &self.route[update.source];
@@ -168,44 +280,45 @@ impl InputStream {
         self.route.iter().any(|routed| routed.partition.is_copy())
     }
 
-    /// Returns the time whose publication shows that the subscription is behind.
-    fn get_stall_time(&self) -> Timestamp {
-        self.upper.saturating_add(self.control.get_pace().get_stall_timeout_ms())
+    /// Returns the upper of the last advance that was returned or consumed.
+    fn get_upper(&self) -> Timestamp {
+        self.upper.max(self.inline_state.consumed_upper.load(Ordering::Relaxed))
     }
 
-    /// Waits for the next advance. If the copies fail or stall, it returns to the collections, which report any real error.
-    async fn receive_from_copies(&mut self) -> Option<StreamAdvance> {
-        let stall_time = self.get_stall_time();
-        let advance = tokio::select! {
-            biased;
-            advance = self.stream.recv() => advance.ok(),
-            _ = self.control.wait_until_published(stall_time) => None,
-        };
-        if advance.is_none() {
-            self.leave_copies();
+    /// Returns `None` if the copies have stalled.
+    fn poll_stream(
+        &mut self,
+        context: &Context<'_>,
+        due_time: Timestamp,
+    ) -> Poll<Option<Result<StreamAdvance, StreamError>>> {
+        self.alarm.register_waker(context.waker());
+        self.inline_state.due_time.store(due_time, Ordering::Relaxed);
+        let waker = Waker::from(self.inline_state.clone());
+        let poll = pin!(self.stream.recv_unhandled(Timestamp::MAX)).poll(&mut Context::from_waker(&waker));
+        if poll.is_ready() || !self.uses_copies() {
+            return poll.map(Some);
         }
-        advance
+        self.alarm.poll_publication(self.context.get_stall_time(self.get_upper())).map(|()| None)
     }
 
     fn leave_copies(&mut self) {
         self.next_review_upper =
-            self.control.get_published().timestamp + self.backoff.record_failure().as_millis() as u64;
+            self.context.control.get_published().timestamp + self.backoff.record_failure().as_millis() as u64;
         self.change_route(build_route(&self.inputs, |_| None));
     }
 
     fn review_route(&mut self) {
         self.next_review_upper = self.upper.saturating_add(REVIEW_BACKOFF.get_delay().as_millis() as u64);
-        let is_current = self.control.get_published().timestamp < self.get_stall_time();
-        match (is_current, self.uses_copies()) {
+        match (self.context.is_current(self.upper), self.uses_copies()) {
             (false, true) => return self.leave_copies(),
             (false, false) => return,
             (true, true) => self.backoff = REVIEW_BACKOFF,
             (true, false) => {}
         }
-        let (metadata, summary) = (self.control.get_metadata(), self.control.get_summary());
+        let (metadata, summary) = (self.context.control.get_metadata(), self.context.control.get_summary());
         // All subscriptions of a frontend prefer one lane, so that they share its messages.
         let mut lanes = Lane::ALL;
-        lanes.rotate_left(self.control.get_node_id().0 as usize % Lane::ALL.len());
+        lanes.rotate_left(self.context.control.get_node_id().0 as usize % Lane::ALL.len());
         self.change_route(build_route(&self.inputs, |input| {
             let routes = metadata.find_copy_routes(input.collection, &summary)?;
             lanes.into_iter().find_map(|lane| input.find_copies(routes, lane))
@@ -217,12 +330,16 @@ impl InputStream {
         if route == self.route || self.upper == Timestamp::MAX {
             return;
         }
+        // The old stream must consume nothing beyond the start of the new one.
+        self.stream.set_inline_handler(Some);
+        self.upper = self.get_upper();
         let time = match planted::is_active("route-change-at-publication") {
-            true => self.control.get_published().timestamp.max(self.upper - 1),
+            true => self.context.control.get_published().timestamp.max(self.upper - 1),
             false => self.upper - 1,
         };
         self.count_subscription(-1.0);
-        self.stream = self.client.open(list_sources(&self.inputs, &route), StreamStart::After { time });
+        self.stream = self.context.client.open(list_sources(&self.inputs, &route), StreamStart::After { time });
+        self.inline_state = InlineState::attach_to(&mut self.stream, &self.alarm, self.consumer.clone());
         self.route = route;
         self.count_subscription(1.0);
     }

@@ -4,6 +4,7 @@
 //! no more memory than its stream's credit. All state is updated between waits, so an interrupted
 //! call loses nothing.
 
+mod alarm;
 mod archive_check;
 mod column_analysis;
 mod copy;
@@ -15,7 +16,9 @@ mod input;
 mod multiset;
 mod position;
 mod resume_token;
+mod router;
 mod sequencer;
+mod shared;
 mod steps;
 mod upsert;
 
@@ -31,17 +34,21 @@ use tidemark_repr::{Datum, Row, RowPacker, SqlError, SqlResult, Timestamp};
 use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{JoinedInputsHold, SnapshotHold, SubscriptionHold};
 
+pub use self::alarm::PublicationTimer;
 pub use self::copy::{EncodingCache, SubscriptionEncoder};
 pub use self::definition::SubscribedQuery;
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
 use self::input::InputStream;
+pub use self::input::StreamContext;
 pub use self::position::{
     check_archived_views, check_position, check_resume_time, find_upgrade_after, is_table_projection,
     wait_until_in_lineage,
 };
 pub use self::resume_token::ResumeToken;
 use self::sequencer::{Event, Sequencer};
+pub use self::shared::SubscriberGroups;
+use self::shared::SubscriptionInput;
 use crate::security::access::ReadAccess;
 use crate::server::Frontend;
 
@@ -67,7 +74,7 @@ pub const MAX_BACKLOG_ROW_COUNT: usize = 100_000;
 pub struct Subscription {
     access: ReadAccess,
     catalog: Arc<Catalog>,
-    stream: InputStream,
+    stream: SubscriptionInput,
     evaluation: Evaluation,
     /// The `AS OF` time, until the dataflow has completed it.
     snapshot_hold: Option<SnapshotHold>,
@@ -109,14 +116,17 @@ impl Subscription {
         let sources = evaluation.get_sources();
         let collections: Arc<[_]> = plan.relation.list_collections().into_iter().collect();
         let holds = collections.iter().map(|collection| frontend.reads.hold_subscription(*collection)).collect();
-        let stream = InputStream::open(frontend, &catalog, sources, evaluation.get_stream_start(), limit_bytes)?;
+        let (client, start) = (&frontend.streams.client, evaluation.get_stream_start());
+        let open_stream = |sources| client.open_with_snapshot_limit(sources, start, limit_bytes);
+        let stream = InputStream::open(&frontend.streams, &catalog, sources, open_stream)?;
+        let stream = SubscriptionInput::new(stream, &frontend.subscriber_groups);
         let envelope = Envelope {
             column_count: relation.get_arity(),
             upsert_key_count: plan.upsert_key_count,
             with_progress: plan.with_progress,
             with_resume_token: plan.with_resume_token,
         };
-        let sequencer = Sequencer::new(plan.with_progress, as_of, up_to);
+        let sequencer = Sequencer::new(plan.with_progress, as_of, up_to).with_idle_interval(plan.progress_interval_ms);
         metrics::gauge!("tidemark_sql_subscriptions").increment(1);
         Ok(Self {
             access,
@@ -199,10 +209,11 @@ impl Subscription {
             return self.wait_and_deliver_events(failure.timestamp).await;
         }
         self.resize_memory(0)?;
+        let due_time = self.sequencer.get_due_time().min(self.evaluation.get_due_time());
         let receive_advance = async {
             match self.evaluation.take_backlog() {
                 Some(backlog) => Ok(backlog),
-                None => self.stream.receive_advance().await,
+                None => self.stream.receive_advance(due_time).await,
             }
         };
         let advance = tokio::select! {
@@ -225,6 +236,7 @@ impl Subscription {
             reads.wait_until_acknowledged(&self.holds, *timestamp).await;
             self.pending_acknowledgment = None;
         }
+        self.stream.get_alarm().wait_until_published(due_time).await;
         let mut published = self.access.wait_until_readable(due_time).await?;
         if self.envelope.with_progress {
             published = published.min(wait_until_in_lineage(&self.access.watch_lineage(), due_time).await);

@@ -13,7 +13,7 @@ use tidemark_timeline::Lineage;
 
 use super::ResumeToken;
 
-/// Markers that follow no change are at least this far apart, so idle subscribers cost few system calls.
+/// By default, markers that follow no change are at least this far apart, so idle subscribers cost few system calls.
 const IDLE_PROGRESS_INTERVAL_MS: Timestamp = 20;
 
 /// A part of a subscription's output, which its envelope turns into at least one row.
@@ -55,6 +55,8 @@ pub struct Sequencer {
     progress: Timestamp,
     as_of: Timestamp,
     up_to: Timestamp,
+    /// The least distance of a marker that follows no change from the previous one.
+    idle_interval_ms: Timestamp,
     is_started: bool,
     /// Whether the client already has the rows of `as_of`.
     is_resumed: bool,
@@ -71,9 +73,15 @@ impl Sequencer {
             progress: as_of,
             as_of,
             up_to,
+            idle_interval_ms: IDLE_PROGRESS_INTERVAL_MS,
             is_started: false,
             is_resumed: false,
         }
+    }
+
+    /// Applies the value of `PROGRESS INTERVAL`.
+    pub fn with_idle_interval(self, interval_ms: Option<Timestamp>) -> Self {
+        Self { idle_interval_ms: interval_ms.unwrap_or(self.idle_interval_ms).max(1), ..self }
     }
 
     /// Makes the first marker a position, for a client that already has the rows of the `AS OF` time.
@@ -117,15 +125,14 @@ impl Sequencer {
 
     /// Returns the least marker that is worth delivering.
     pub fn get_due_time(&self) -> Timestamp {
+        let idle_time = self.progress.saturating_add(self.idle_interval_ms);
         let due_time = match self.spans.front() {
             // Waiting for the first advance reports a compacted input before any row.
             _ if !self.is_started => self.progress + 1,
             // A temporal view without a table computes its changes long before they are due.
-            Some(span) if self.with_progress && self.progress + IDLE_PROGRESS_INTERVAL_MS <= span.lower => {
-                self.progress + IDLE_PROGRESS_INTERVAL_MS
-            }
+            Some(span) if self.with_progress && idle_time <= span.lower => idle_time,
             Some(span) => span.timestamp + 1,
-            None if self.with_progress => self.progress + IDLE_PROGRESS_INTERVAL_MS,
+            None if self.with_progress => idle_time,
             None => Timestamp::MAX,
         };
         due_time.min(self.up_to)

@@ -129,6 +129,15 @@ impl MemoryReservation {
         Ok(())
     }
 
+    /// Like [`Self::grow_to`] for updates that their reader does not wait for. They may use only the first half of the
+    /// memory for large statements. Returns whether the reservation covers `byte_count`.
+    pub fn try_grow_backlog(&self, byte_count: usize) -> bool {
+        /// A backlog of this size is kept even if memory is short, so that a reader that keeps up is not suspended.
+        const SMALL_BACKLOG_BYTES: usize = 16 << 10;
+        let has_spare_memory = || self.get_attainable_bytes() >= self.pool.get_reserved_bytes() + 2 * byte_count;
+        (byte_count <= SMALL_BACKLOG_BYTES || has_spare_memory()) && self.grow_to(byte_count).is_ok()
+    }
+
     /// Returns the size to which the reservation could grow now, if that is large.
     pub fn get_attainable_bytes(&self) -> usize {
         let free_bytes = self.pool.get_usable_bytes(usize::MAX).saturating_sub(self.pool.get_reserved_bytes());

@@ -112,6 +112,7 @@ pub(crate) struct Subscribe {
     pub upsert_key: Option<Vec<String>>,
     pub with_snapshot: Option<bool>,
     pub with_progress: Option<bool>,
+    pub progress_interval_ms: Option<u64>,
     pub with_resume_token: bool,
     pub resume_after: Option<Expr>,
     pub deployment: Option<Expr>,

@@ -248,12 +248,17 @@ impl Binder<'_> {
 
     fn bind_subscribe(&mut self, subscribe: &Subscribe) -> SqlResult<Described> {
         let with_snapshot = subscribe.with_snapshot.unwrap_or(subscribe.resume_after.is_none());
-        let with_progress = subscribe.with_progress.unwrap_or(subscribe.with_resume_token);
+        let needs_progress = subscribe.with_resume_token || subscribe.progress_interval_ms.is_some();
+        let with_progress = subscribe.with_progress.unwrap_or(needs_progress);
         if subscribe.resume_after.is_some() && (with_snapshot || subscribe.as_of.is_some()) {
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, "RESUME AFTER cannot be used with SNAPSHOT or AS OF"));
         }
-        if subscribe.with_resume_token && !with_progress {
-            return Err(SqlError::new(SqlState::SYNTAX_ERROR, "RESUME TOKEN cannot be used with PROGRESS = false"));
+        if needs_progress && !with_progress {
+            let option = if subscribe.with_resume_token { "RESUME TOKEN" } else { "PROGRESS INTERVAL" };
+            return Err(SqlError::new(
+                SqlState::SYNTAX_ERROR,
+                format!("{option} cannot be used with PROGRESS = false"),
+            ));
         }
         let (node, mut relation_columns) = self.bind_relation(&subscribe.query)?;
         if let Some(key) = &subscribe.upsert_key {
@@ -277,6 +282,7 @@ impl Binder<'_> {
             upsert_key_count: subscribe.upsert_key.as_ref().map(Vec::len),
             with_snapshot,
             with_progress,
+            progress_interval_ms: subscribe.progress_interval_ms,
             with_resume_token: subscribe.with_resume_token,
             resume_after: self.bind_text_option(subscribe.resume_after.as_ref(), "RESUME AFTER")?,
             deployment: self.bind_text_option(subscribe.deployment.as_ref(), "DEPLOYMENT")?,

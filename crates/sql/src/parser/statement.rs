@@ -106,6 +106,7 @@ impl Parser<'_> {
             upsert_key: None,
             with_snapshot: None,
             with_progress: None,
+            progress_interval_ms: None,
             with_resume_token: false,
             resume_after: None,
             deployment: None,
@@ -138,6 +139,11 @@ impl Parser<'_> {
         if self.accept_all(&["resume", "after"]) {
             self.accept("=");
             subscribe.resume_after = Some(self.parse_expression()?);
+            return Ok(());
+        }
+        if self.accept_all(&["progress", "interval"]) {
+            self.accept("=");
+            subscribe.progress_interval_ms = Some(self.parse_duration_ms()?);
             return Ok(());
         }
         let prefix = if self.accept("resume") { "resume " } else { "" };
