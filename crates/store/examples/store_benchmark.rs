@@ -1,6 +1,6 @@
 //! Measures the CPU time and the memory of the store, for tables, small views and keys with many rows.
 //!
-//! `cargo run --release -p tidemark-store --example store_benchmark [table|views|multiset|queue]`
+//! `cargo run --release -p tidemark-store --example store_benchmark [table|views|lists|multiset|queue]`
 
 use std::hint::black_box;
 use std::ops::{Bound, Range};
@@ -132,6 +132,43 @@ fn run_table_benchmark() {
     change_table("ordered index", &store, &mut keys, Timestamp::MAX);
 }
 
+/// Each cut replaces `batch_row_count` rows in each of several views with an ordered index on their second column.
+fn run_list_benchmark(name: &str, batch_row_count: i64, build_row: impl Fn(i64, i64) -> Row) {
+    const VIEW_COUNT: usize = 20;
+    const VIEW_ROW_COUNT: i64 = 200_000;
+    const CHANGE_COUNT: i64 = 20_000;
+    let list_updates =
+        |ids: Range<i64>, diff| Vec::from_iter(ids.map(|id| (build_row(id, id * id % 1_000_003 % 10_000), diff)));
+    let stores = [(); VIEW_COUNT].map(|()| Partition::new(vec![0], 0));
+    let contents = UpdateBatch::new(0, list_updates(0..VIEW_ROW_COUNT, 1).into_iter().collect());
+    let (mut load_ns, mut change_ns) = (0.0, 0.0);
+    for store in &stores {
+        store.set_indexes(&[vec![1]]);
+        assert!(store.build_indexes(usize::MAX));
+        load_ns += measure_thread_ns(|| store.append(contents.clone()));
+    }
+    for (time, first_id) in (1..).zip((0..CHANGE_COUNT).step_by(batch_row_count as usize)) {
+        let [old_ids, new_ids] = [first_id, first_id + VIEW_ROW_COUNT].map(|id| id..id + batch_row_count);
+        let rows: RowBatch = list_updates(old_ids, -1).into_iter().chain(list_updates(new_ids, 1)).collect();
+        change_ns += measure_thread_ns(|| {
+            for store in &stores {
+                store.append(UpdateBatch::new(time, rows.clone()));
+                complete_time(store, time, &[]);
+            }
+        });
+    }
+    print_cost(&format!("lists, {name}, load"), load_ns, VIEW_COUNT * VIEW_ROW_COUNT as usize);
+    print_cost(&format!("lists, {name}, replacement"), change_ns, VIEW_COUNT * CHANGE_COUNT as usize);
+}
+
+fn run_list_benchmarks() {
+    let build_narrow_row = |id, key| Row::pack([id, key, 7].map(Datum::Int));
+    run_list_benchmark("integer keys", 20, build_narrow_row);
+    run_list_benchmark("single rows", 1, build_narrow_row);
+    run_list_benchmark("text keys", 20, |id, key| Row::pack([Datum::Int(id), Datum::Text(&format!("customer-{key}"))]));
+    run_list_benchmark("wide rows", 20, |id, key| Row::pack([id, key].into_iter().chain(1000..1039).map(Datum::Int)));
+}
+
 /// Each cut changes a few groups of many small aggregates, so their structures are outside the cache.
 fn run_view_benchmark() {
     const VIEW_COUNT: usize = 450;
@@ -228,9 +265,10 @@ fn run_queue_benchmark() {
 
 fn main() {
     let selected_names: Vec<_> = std::env::args().skip(1).collect();
-    let benchmarks: [(&str, fn()); 4] = [
+    let benchmarks: [(&str, fn()); 5] = [
         ("table", run_table_benchmark),
         ("views", run_view_benchmark),
+        ("lists", run_list_benchmarks),
         ("multiset", || run_multiset_benchmark(ROW_COUNT)),
         ("queue", run_queue_benchmark),
     ];

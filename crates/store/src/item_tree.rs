@@ -2,23 +2,28 @@
 //!
 //! A branch knows the latest end below each child. A read skips every child that ended before its horizon, so any number of
 //! old items costs it a logarithmic number of steps.
+//!
+//! A large tree is outside the cache at each cut. [`ItemTree::prefetch_paths`] therefore descends for a batch of positions one
+//! level at a time, so that their misses overlap.
 
 use std::cmp::Ordering;
 use std::ops::{ControlFlow, Range};
 
+use smallvec::SmallVec;
 use tidemark_repr::{Key, prefetch_value};
 
 use crate::version::{Sequence, Slot};
 
-/// Each half of a split leaf fills an allocation of 512 bytes. Tests use small nodes, to get deep trees.
-const MAX_LEAF_LENGTH: usize = if cfg!(test) { 8 } else { 61 };
+/// Each half of a split leaf fills an allocation of 384 bytes, and a merged leaf fits [`Lifetimes::mask`]. Tests use small nodes, to get deep trees.
+const MAX_LEAF_LENGTH: usize = if cfg!(test) { 8 } else { 47 };
 const MAX_BRANCH_LENGTH: usize = if cfg!(test) { 8 } else { 32 };
 /// A leaf with more bytes of long keys is split, which bounds what an insertion moves.
 const MAX_LEAF_TAIL_BYTES: usize = 8 << 10;
-/// A leaf grows by this many items, because doubling would leave a third of it unused.
-const LEAF_GROWTH_LENGTH: usize = 8;
-/// The items in one cache line.
-const LINE_ITEM_COUNT: usize = 64 / size_of::<Item>();
+/// A node grows by this many elements, because doubling would leave a third of it unused.
+const GROWTH_LENGTH: usize = 8;
+const CACHE_LINE_BYTES: usize = 64;
+/// The most positions whose paths are loaded together. Their leaves fit the first-level cache.
+pub(crate) const PREFETCHED_PATH_COUNT: usize = 32;
 const HEAD_BYTES: usize = size_of::<u64>();
 
 /// The memory of an item that has ended, without the tail of its key.
@@ -113,13 +118,70 @@ struct Item {
 struct Leaf {
     items: Vec<Item>,
     tails: Vec<u8>,
-    /// Empty if every item has [`Lifetime::CURRENT`].
-    lifetimes: Vec<Lifetime>,
+    lifetimes: Lifetimes,
+}
+
+/// The lifetimes of a leaf's items. Few differ from [`Lifetime::CURRENT`], and only those are stored.
+#[derive(Default)]
+struct Lifetimes {
+    /// One bit for each item that has an element in `values`.
+    mask: u64,
+    values: SmallVec<[Lifetime; 2]>,
+}
+
+impl Lifetimes {
+    #[inline]
+    fn get_mask_before(&self, index: usize) -> u64 {
+        self.mask & ((1 << index) - 1)
+    }
+
+    #[inline]
+    fn get_lifetime(&self, index: usize) -> Lifetime {
+        match self.mask >> index & 1 {
+            0 => Lifetime::CURRENT,
+            _ => self.values[self.get_mask_before(index).count_ones() as usize],
+        }
+    }
+
+    fn set_lifetime(&mut self, index: usize, lifetime: Lifetime) {
+        let rank = self.get_mask_before(index).count_ones() as usize;
+        match (self.mask >> index & 1 != 0, lifetime != Lifetime::CURRENT) {
+            (false, false) => return,
+            (true, true) => return self.values[rank] = lifetime,
+            (false, true) => self.values.insert(rank, lifetime),
+            (true, false) if self.values.len() == 1 => self.values = SmallVec::new(),
+            (true, false) => drop(self.values.remove(rank)),
+        }
+        self.mask ^= 1 << index;
+    }
+
+    fn insert_lifetime(&mut self, index: usize, lifetime: Lifetime) {
+        let earlier_mask = self.get_mask_before(index);
+        self.mask = earlier_mask | (self.mask ^ earlier_mask) << 1;
+        self.set_lifetime(index, lifetime);
+    }
+
+    fn remove_lifetime(&mut self, index: usize) {
+        self.set_lifetime(index, Lifetime::CURRENT);
+        let earlier_mask = self.get_mask_before(index);
+        self.mask = earlier_mask | (self.mask ^ earlier_mask) >> 1;
+    }
+}
+
+#[inline]
+fn prefetch_elements<T>(elements: &[T]) {
+    elements.iter().step_by(CACHE_LINE_BYTES / size_of::<T>()).chain(elements.last()).for_each(prefetch_value);
+}
+
+/// Returns an integer that orders a position without a tail among all others: only its own key has the same head.
+#[inline]
+fn to_integer(head: u64, slot: Slot) -> u128 {
+    u128::from(head) << u64::BITS | u128::from(slot)
 }
 
 fn insert_tightly<T>(elements: &mut Vec<T>, index: usize, element: T) {
     if elements.len() == elements.capacity() {
-        elements.reserve_exact(LEAF_GROWTH_LENGTH);
+        elements.reserve_exact(GROWTH_LENGTH);
     }
     elements.insert(index, element);
 }
@@ -138,26 +200,16 @@ impl Leaf {
 
     #[inline]
     fn get_lifetime(&self, index: usize) -> Lifetime {
-        self.lifetimes.get(index).copied().unwrap_or(Lifetime::CURRENT)
+        self.lifetimes.get_lifetime(index)
     }
 
     #[inline]
     fn count_items_before(&self, position: Position<&[u8]>) -> usize {
-        // The misses of a binary search would not overlap.
-        self.items.iter().step_by(LINE_ITEM_COUNT).for_each(prefetch_value);
-        if self.tails.is_empty() && position.tail.is_empty() {
-            let to_integer = |head: u64, slot: Slot| u128::from(head) << u64::BITS | u128::from(slot);
+        if position.tail.is_empty() {
             let bound = to_integer(position.head, position.slot);
             return self.items.partition_point(|item| to_integer(item.head, item.slot) < bound);
         }
         count_before(self.items.len(), |index| self.get_position(index).compare(position).is_lt())
-    }
-
-    fn set_lifetime(&mut self, index: usize, lifetime: Lifetime) {
-        if lifetime != self.get_lifetime(index) {
-            self.lifetimes.resize(self.items.len(), Lifetime::CURRENT);
-            self.lifetimes[index] = lifetime;
-        }
     }
 
     fn insert_item(&mut self, index: usize, Position { head, tail, slot }: Position<&[u8]>, lifetime: Lifetime) {
@@ -168,22 +220,16 @@ impl Leaf {
             self.items[index..].iter_mut().for_each(|item| item.tail_start += tail.len() as u32);
         }
         insert_tightly(&mut self.items, index, Item { head, slot, tail_start: tail_start as u32 });
-        if !self.lifetimes.is_empty() {
-            insert_tightly(&mut self.lifetimes, index, lifetime);
-        }
-        self.set_lifetime(index, lifetime);
+        self.lifetimes.insert_lifetime(index, lifetime);
     }
 
     fn remove_item(&mut self, index: usize) {
         let tail_bytes = self.tails.drain(self.get_tail_start(index)..self.get_tail_start(index + 1)).len();
         self.items.remove(index);
-        self.items[index..].iter_mut().for_each(|item| item.tail_start -= tail_bytes as u32);
-        if !self.lifetimes.is_empty() {
-            self.lifetimes.remove(index);
+        if tail_bytes > 0 {
+            self.items[index..].iter_mut().for_each(|item| item.tail_start -= tail_bytes as u32);
         }
-        if self.lifetimes.iter().all(|lifetime| *lifetime == Lifetime::CURRENT) {
-            self.lifetimes = Vec::new();
-        }
+        self.lifetimes.remove_lifetime(index);
     }
 
     /// Appends the items of `source` at `indexes`, which follow all items of this leaf.
@@ -195,34 +241,73 @@ impl Leaf {
         self.items.reserve_exact(indexes.len());
         self.items.extend(source.items[indexes.clone()].iter().map(move_item));
         self.tails.extend_from_slice(&source.tails[tail_bytes]);
-        let lifetimes = indexes.map(|index| source.get_lifetime(index));
-        if !self.lifetimes.is_empty() || lifetimes.clone().any(|lifetime| lifetime != Lifetime::CURRENT) {
-            self.lifetimes.resize(old_length, Lifetime::CURRENT);
-            self.lifetimes.extend(lifetimes);
+        for (index, source_index) in (old_length..).zip(indexes) {
+            self.lifetimes.set_lifetime(index, source.get_lifetime(source_index));
         }
     }
 }
 
-/// No item of `node` is before `start`, unless it is the first child of the leftmost branch of its level.
 struct Child {
-    start: Position<Key>,
+    /// The tail of the child's start.
+    start_tail: Key,
     max_end: Sequence,
     node: Node,
 }
 
-enum Node {
-    Leaf(Leaf),
-    Branch(Vec<Child>),
+/// No item of a child is before its start, unless it is the first child of the leftmost branch of its level.
+#[derive(Default)]
+struct Branch {
+    /// The result of [`to_integer`] for the start of each child, so that a search reads few cache lines.
+    starts: Vec<u128>,
+    children: Vec<Child>,
 }
 
-/// Returns the index of the child that would contain `position`.
-#[inline]
-fn find_child(children: &[Child], position: Position<&[u8]>) -> usize {
-    let starts_before = |start: &Position<Key>| match start.head == position.head {
-        true => start.as_ref().compare(position).is_le(),
-        false => start.head < position.head,
-    };
-    count_before(children.len() - 1, |index| starts_before(&children[index + 1].start))
+enum Node {
+    Leaf(Leaf),
+    Branch(Branch),
+}
+
+impl Branch {
+    /// Returns the index of the child that would contain `position`.
+    #[inline]
+    fn find_child(&self, position: Position<&[u8]>) -> usize {
+        let (starts, bound) = (&self.starts[1..], to_integer(position.head, position.slot));
+        if position.tail.is_empty() {
+            return starts.partition_point(|start| *start <= bound);
+        }
+        count_before(starts.len(), |index| match (starts[index] >> u64::BITS) as u64 == position.head {
+            true => (&*self.children[index + 1].start_tail, starts[index]) <= (position.tail, bound),
+            false => starts[index] < bound,
+        })
+    }
+
+    /// Inserts `node`, which is not empty, as the child at `index`.
+    fn insert_child(&mut self, index: usize, node: Node) {
+        let (start, start_tail) = match &node {
+            Node::Leaf(leaf) => (to_integer(leaf.items[0].head, leaf.items[0].slot), leaf.get_position(0).tail.into()),
+            Node::Branch(branch) => (branch.starts[0], branch.children[0].start_tail.clone()),
+        };
+        insert_tightly(&mut self.starts, index, start);
+        insert_tightly(&mut self.children, index, Child { start_tail, max_end: node.compute_max_end(), node });
+    }
+
+    /// Merges or splits the child at `index` after its item has changed as in `lifetimes`.
+    #[inline]
+    fn rebalance_child(&mut self, mut index: usize, lifetimes: [Option<Lifetime>; 2]) {
+        let children = &mut self.children;
+        let (length, max_length) = children[index].node.get_length();
+        if matches!(lifetimes, [Some(_), None]) && length <= max_length / 4 && children.len() > 1 {
+            index = index.min(children.len() - 2);
+            self.starts.remove(index + 1);
+            let next = children.remove(index + 1);
+            children[index].max_end = children[index].max_end.max(next.max_end);
+            children[index].node.append_node(next.node);
+        }
+        if let Some(second_half) = children[index].node.split_if_full() {
+            children[index].max_end = children[index].node.compute_max_end();
+            self.insert_child(index + 1, second_half);
+        }
+    }
 }
 
 /// The items in `lower..upper` that end at or after `horizon`.
@@ -249,7 +334,7 @@ impl Node {
         match self {
             Self::Leaf(leaf) if leaf.tails.len() > MAX_LEAF_TAIL_BYTES => (leaf.items.len(), 1),
             Self::Leaf(leaf) => (leaf.items.len(), MAX_LEAF_LENGTH),
-            Self::Branch(children) => (children.len(), MAX_BRANCH_LENGTH),
+            Self::Branch(branch) => (branch.children.len(), MAX_BRANCH_LENGTH),
         }
     }
 
@@ -259,25 +344,28 @@ impl Node {
             Self::Leaf(leaf) => {
                 (0..leaf.items.len()).map(|index| leaf.get_lifetime(index).get_end()).try_fold(0, add_end)
             }
-            Self::Branch(children) => children.iter().map(|child| child.max_end).try_fold(0, add_end),
+            Self::Branch(branch) => branch.children.iter().map(|child| child.max_end).try_fold(0, add_end),
         };
         finite_end.unwrap_or(Lifetime::NO_END)
     }
 
-    /// The node must not be empty.
-    fn into_child(self) -> Child {
-        let start = match &self {
-            Self::Leaf(leaf) => leaf.get_position(0).into_owned(),
-            Self::Branch(children) => children[0].start.clone(),
-        };
-        Child { start, max_end: self.compute_max_end(), node: self }
+    /// Starts loading what a search of this node reads. The misses of a binary search would not overlap.
+    #[inline]
+    fn prefetch_keys(&self) {
+        match self {
+            Self::Leaf(leaf) => {
+                prefetch_elements(&leaf.items);
+                prefetch_elements(&leaf.tails[..leaf.tails.len().min(size_of_val(&leaf.items[..]))]);
+            }
+            Self::Branch(branch) => prefetch_elements(&branch.starts),
+        }
     }
 
     /// Removes and returns the second half of a node that is too large.
     #[inline]
-    fn split_if_full(&mut self) -> Option<Child> {
+    fn split_if_full(&mut self) -> Option<Self> {
         let (length, max_length) = self.get_length();
-        (length > max_length).then(|| self.split_off(length / 2).into_child())
+        (length > max_length).then(|| self.split_off(length / 2))
     }
 
     #[cold]
@@ -289,8 +377,9 @@ impl Node {
                 second_half.append_items(&source, index..source.items.len());
                 Self::Leaf(second_half)
             }
-            Self::Branch(children) => {
-                let second_half = children.split_off(index);
+            Self::Branch(Branch { starts, children }) => {
+                let second_half = Branch { starts: starts.split_off(index), children: children.split_off(index) };
+                starts.shrink_to_fit();
                 children.shrink_to_fit();
                 Self::Branch(second_half)
             }
@@ -300,16 +389,20 @@ impl Node {
     fn append_node(&mut self, next: Self) {
         match (self, next) {
             (Self::Leaf(leaf), Self::Leaf(next)) => leaf.append_items(&next, 0..next.items.len()),
-            (Self::Branch(children), Self::Branch(next)) => children.extend(next),
+            (Self::Branch(branch), Self::Branch(next)) => {
+                branch.starts.extend(next.starts);
+                branch.children.extend(next.children);
+            }
             _ => unreachable!("all leaves have the same depth"),
         }
     }
 
+    /// Also returns whether the latest end of the node may have fallen.
     fn update_item(
         &mut self,
         position: Position<&[u8]>,
         update: impl FnOnce(Option<Lifetime>) -> Option<Lifetime>,
-    ) -> [Option<Lifetime>; 2] {
+    ) -> ([Option<Lifetime>; 2], bool) {
         match self {
             Self::Leaf(leaf) => {
                 let index = leaf.count_items_before(position);
@@ -319,34 +412,25 @@ impl Node {
                 match (old, new) {
                     (None, None) => {}
                     (None, Some(lifetime)) => leaf.insert_item(index, position, lifetime),
-                    (Some(_), Some(lifetime)) => leaf.set_lifetime(index, lifetime),
+                    (Some(_), Some(lifetime)) => leaf.lifetimes.set_lifetime(index, lifetime),
                     (Some(_), None) => leaf.remove_item(index),
                 }
-                [old, new]
+                ([old, new], true)
             }
-            Self::Branch(children) => {
-                let mut index = find_child(children, position);
-                let child = &mut children[index];
-                let lifetimes = child.node.update_item(position, update);
+            Self::Branch(branch) => {
+                let index = branch.find_child(position);
+                let child = &mut branch.children[index];
+                let (lifetimes, may_have_fallen) = child.node.update_item(position, update);
                 let [old_end, new_end] = lifetimes.map(|lifetime| lifetime.map_or(0, Lifetime::get_end));
-                if new_end >= child.max_end {
+                let old_max_end = child.max_end;
+                if new_end >= old_max_end {
                     child.max_end = new_end;
-                } else if old_end == child.max_end {
+                } else if may_have_fallen && old_end == old_max_end {
                     child.max_end = child.node.compute_max_end();
                 }
-                let (length, max_length) = child.node.get_length();
-                if matches!(lifetimes, [Some(_), None]) && length <= max_length / 4 && children.len() > 1 {
-                    index = index.min(children.len() - 2);
-                    let next = children.remove(index + 1);
-                    children[index].max_end = children[index].max_end.max(next.max_end);
-                    children[index].node.append_node(next.node);
-                }
-                let second_half = children[index].node.split_if_full();
-                if let Some(second_half) = second_half {
-                    children[index].max_end = children[index].node.compute_max_end();
-                    children.insert(index + 1, second_half);
-                }
-                lifetimes
+                let has_fallen = child.max_end < old_max_end;
+                branch.rebalance_child(index, lifetimes);
+                (lifetimes, has_fallen)
             }
         }
     }
@@ -356,6 +440,7 @@ impl Node {
         range: &ItemRange<'_>,
         visit: &mut impl FnMut(Position<&'a [u8]>, Lifetime) -> ControlFlow<B>,
     ) -> ControlFlow<B> {
+        self.prefetch_keys();
         match self {
             Self::Leaf(leaf) => {
                 let indexes = leaf.count_items_before(range.lower)..leaf.count_items_before(range.upper);
@@ -364,9 +449,9 @@ impl Node {
                     _ => ControlFlow::Continue(()),
                 })
             }
-            Self::Branch(children) => {
-                let indexes = find_child(children, range.lower)..find_child(children, range.upper) + 1;
-                range.visit_indexes(indexes, |index| match &children[index] {
+            Self::Branch(branch) => {
+                let indexes = branch.find_child(range.lower)..branch.find_child(range.upper) + 1;
+                range.visit_indexes(indexes, |index| match &branch.children[index] {
                     child if child.max_end >= range.horizon => child.node.visit_items(range, visit),
                     _ => ControlFlow::Continue(()),
                 })
@@ -391,13 +476,33 @@ impl ItemTree {
         position: Position<&[u8]>,
         update: impl FnOnce(Option<Lifetime>) -> Option<Lifetime>,
     ) -> [Option<Lifetime>; 2] {
-        let lifetimes = self.0.update_item(position, update);
+        let (lifetimes, _) = self.0.update_item(position, update);
         match (self.0.split_if_full(), &mut self.0) {
-            (Some(second_half), _) => self.0 = Node::Branch(vec![std::mem::take(self).0.into_child(), second_half]),
-            (None, Node::Branch(children)) if children.len() == 1 => self.0 = children.remove(0).node,
+            (Some(second_half), _) => {
+                let mut root = Branch::default();
+                root.insert_child(0, std::mem::take(self).0);
+                root.insert_child(1, second_half);
+                self.0 = Node::Branch(root);
+            }
+            (None, Node::Branch(root)) if root.children.len() == 1 => self.0 = root.children.remove(0).node,
             (None, _) => {}
         }
         lifetimes
+    }
+
+    /// Starts loading the leaves of `positions`, after loading the branches above them.
+    pub fn prefetch_paths(&self, positions: &[Position<&[u8]>]) {
+        let mut nodes = SmallVec::<[_; PREFETCHED_PATH_COUNT]>::from_elem(&self.0, positions.len());
+        self.0.prefetch_keys();
+        while let Some(Node::Branch(_)) = nodes.first() {
+            for (node, position) in nodes.iter_mut().zip(positions) {
+                let Node::Branch(branch) = node else { unreachable!("all leaves have the same depth") };
+                let child = &branch.children[branch.find_child(*position)];
+                prefetch_value(child);
+                *node = &child.node;
+            }
+            nodes.iter().for_each(|node| node.prefetch_keys());
+        }
     }
 
     /// Calls `visit` with the items of `range` in its order, until it breaks.
@@ -428,7 +533,7 @@ mod tests {
     }
 
     fn assert_max_ends(node: &Node) {
-        let Node::Branch(children) = node else { return };
+        let Node::Branch(Branch { children, .. }) = node else { return };
         for child in children {
             assert_eq!(child.max_end, child.node.compute_max_end());
             assert_max_ends(&child.node);

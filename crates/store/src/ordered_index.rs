@@ -3,18 +3,40 @@
 //! The index contains `(key, slot)` whenever a readable version of `slot` has that key, with the end of the
 //! latest such version. Readers take the visible version from the slot and check its key again. An update that
 //! leaves the indexed columns alone therefore does not touch the tree.
+//!
+//! Changes of items are collected and applied in batches, so that their cache misses overlap.
 
 use std::sync::Arc;
 
-use tidemark_repr::RowRef;
+use smallvec::SmallVec;
+use tidemark_repr::{Key, RowRef};
 
-use crate::item_tree::{ENDED_ITEM_BYTES, ItemTree, Lifetime, Position};
+use crate::item_tree::{ENDED_ITEM_BYTES, ItemTree, Lifetime, PREFETCHED_PATH_COUNT, Position};
 use crate::pinned_versions::PinnedVersions;
-use crate::selection::{extract_key, inspect_key};
+use crate::selection::{Columns, extract_key, inspect_key};
 use crate::version::{Sequence, Slot, Version};
 
 /// The columns of an index. A cursor's clone keeps the index from being dropped.
 pub(crate) type IndexHandle = Arc<[usize]>;
+
+/// A change of one item.
+#[derive(Clone, Copy)]
+enum ItemChange {
+    /// A version with this end has the key.
+    Add(Sequence),
+    /// The current version no longer has the key after this change.
+    End(Sequence),
+}
+
+impl ItemChange {
+    fn update_lifetime(self, old: Option<Lifetime>) -> Lifetime {
+        match (self, old) {
+            (Self::Add(end), None) => Lifetime::new(end, false),
+            (Self::Add(end), Some(old)) => Lifetime::new(end.max(old.get_end()), true),
+            (Self::End(end), old) => Lifetime::new(end, old.is_some_and(Lifetime::has_gaps)),
+        }
+    }
+}
 
 pub(crate) struct OrderedIndex {
     pub columns: IndexHandle,
@@ -54,8 +76,7 @@ impl OrderedIndex {
         Arc::strong_count(&self.columns) > 1
     }
 
-    fn update_item(&mut self, key: &[u8], slot: Slot, update: impl FnOnce(Option<Lifetime>) -> Option<Lifetime>) {
-        let position = Position::new(key, slot);
+    fn update_item(&mut self, position: Position<&[u8]>, update: impl FnOnce(Option<Lifetime>) -> Option<Lifetime>) {
         let [old, new] = self.tree.update_item(position, update);
         let measure_ended_bytes = |lifetime: Option<Lifetime>| match lifetime.map(Lifetime::get_end) {
             None | Some(Lifetime::NO_END) => 0,
@@ -65,48 +86,75 @@ impl OrderedIndex {
         self.item_count = self.item_count + usize::from(new.is_some()) - usize::from(old.is_some());
     }
 
-    fn add_key(&mut self, key: &[u8], slot: Slot, end: Sequence) {
-        self.update_item(key, slot, |old| match old {
-            None => Some(Lifetime::new(end, false)),
-            Some(old) => Some(Lifetime::new(end.max(old.get_end()), true)),
-        });
+    /// Replaces the lifetime of each of `items`, in order, by the result of `update`.
+    fn update_items<T>(
+        &mut self,
+        mut items: impl Iterator<Item = (Key, Slot, T)>,
+        update: impl Fn(&(Key, Slot, T), Option<Lifetime>) -> Option<Lifetime>,
+    ) {
+        let mut batch = SmallVec::<[_; PREFETCHED_PATH_COUNT]>::new();
+        loop {
+            batch.clear();
+            batch.extend(items.by_ref().take(PREFETCHED_PATH_COUNT));
+            if batch.is_empty() {
+                return;
+            }
+            let mut positions = SmallVec::<[_; PREFETCHED_PATH_COUNT]>::new();
+            positions.extend(batch.iter().map(|(key, slot, _)| Position::new(key, *slot)));
+            self.tree.prefetch_paths(&positions);
+            for (item, position) in batch.iter().zip(&positions) {
+                self.update_item(*position, |old| update(item, old));
+            }
+        }
     }
 
     /// Indexes a version that the change `end` has ended, or a current one with [`Lifetime::NO_END`].
     pub fn add_version(&mut self, version: &Version<'_>, end: Sequence) {
         if let Some(row) = version.get_present_row() {
-            self.add_key(&extract_key(row, &self.columns), version.slot, end);
+            let key = extract_key(row, &self.columns);
+            self.update_item(Position::new(&key, version.slot), |old| Some(ItemChange::Add(end).update_lifetime(old)));
         }
     }
 
-    /// Records that the change `sequence` replaced `old` by `new`. Returns whether that ended an item.
-    pub fn apply_change(&mut self, old: &Version<'_>, new: &Version<'_>, sequence: Sequence) -> bool {
-        let find_key = |version: &Version<'_>| version.get_present_row().map(|row| extract_key(row, &self.columns));
-        let (old_key, new_key) = (find_key(old), find_key(new));
-        if old_key == new_key {
-            return false;
-        }
-        if let Some(key) = &old_key {
-            self.update_item(key, old.slot, |old| Some(Lifetime::new(sequence, old.is_some_and(Lifetime::has_gaps))));
-        }
-        if let Some(key) = &new_key {
-            self.add_key(key, new.slot, Lifetime::NO_END);
-        }
-        old_key.is_some()
-    }
-
-    /// Removes the item of `version` if only versions that ended before `first_live`, and are not pinned, had it.
-    pub fn remove_item_if_unused(&mut self, version: &Version<'_>, first_live: Sequence, pinned: &PinnedVersions) {
-        let Some(row) = version.get_present_row().filter(|_| self.ended_bytes > 0) else { return };
-        let (key, columns) = (extract_key(row, &self.columns), self.columns.clone());
-        let has_key = |row: &RowRef| inspect_key(row, &columns, |other| other == key.as_bytes());
-        let is_used = |lifetime: &Lifetime| {
-            // Without gaps, a snapshot sees the key only if the latest one before its end does.
-            let version_count = if lifetime.has_gaps() { usize::MAX } else { 1 };
-            let mut versions = pinned.iter_chain(version.slot, lifetime.get_end()).take(version_count);
-            lifetime.get_end() >= first_live
-                || versions.any(|(_, pinned)| pinned.get_present_row().is_some_and(has_key))
+    /// Records that each of `changes` replaced its first version by its second. Calls `record_end` with those that end an item.
+    pub fn apply_changes<'a>(
+        &mut self,
+        changes: impl Iterator<Item = &'a (Sequence, [Version<'a>; 2])>,
+        mut record_end: impl FnMut(Sequence),
+    ) {
+        let columns = Columns::from_slice(&self.columns);
+        let list_item_changes = |&(sequence, [old, new]): &(Sequence, [Version<'a>; 2])| {
+            let find_key = |version: Version<'_>| version.get_present_row().map(|row| extract_key(row, &columns));
+            let (old_key, new_key) = Some((find_key(old), find_key(new))).filter(|(old, new)| old != new)?;
+            let ended = old_key.inspect(|_| record_end(sequence)).map(|key| (key, old.slot, ItemChange::End(sequence)));
+            Some(ended.into_iter().chain(new_key.map(|key| (key, new.slot, ItemChange::Add(Lifetime::NO_END)))))
         };
-        self.update_item(&key, version.slot, |lifetime| lifetime.filter(is_used));
+        let item_changes = changes.filter_map(list_item_changes).flatten();
+        self.update_items(item_changes, |(.., change), old| Some(change.update_lifetime(old)));
+    }
+
+    /// Removes the item of each of `versions` if only versions that ended before `first_live`, and are not pinned, had it.
+    pub fn remove_unused_items<'a>(
+        &mut self,
+        versions: impl Iterator<Item = Version<'a>>,
+        first_live: Sequence,
+        pinned: &PinnedVersions,
+    ) {
+        if self.ended_bytes == 0 {
+            return;
+        }
+        let columns = Columns::from_slice(&self.columns);
+        let items =
+            versions.filter_map(|version| Some((extract_key(version.get_present_row()?, &columns), version.slot, ())));
+        self.update_items(items, |(key, slot, ()), lifetime| {
+            let has_key = |row: &RowRef| inspect_key(row, &columns, |other| other == key.as_bytes());
+            lifetime.filter(|lifetime| {
+                // Without gaps, a snapshot sees the key only if the latest one before its end does.
+                let version_count = if lifetime.has_gaps() { usize::MAX } else { 1 };
+                let mut versions = pinned.iter_chain(*slot, lifetime.get_end()).take(version_count);
+                lifetime.get_end() >= first_live
+                    || versions.any(|(_, pinned)| pinned.get_present_row().is_some_and(has_key))
+            })
+        });
     }
 }

@@ -506,7 +506,7 @@ impl Partition {
 }
 
 fn seal_changes(state: &mut RwLockWriteGuard<'_, State>, mut diffs: Option<&mut RowBatchBuilder>) {
-    while state.table.seal_changes(WRITE_CHUNK_ENTRY_COUNT, diffs.as_deref_mut()) {
+    while state.table.seal_changes(diffs.as_deref_mut()) {
         RwLockWriteGuard::bump(state);
     }
 }

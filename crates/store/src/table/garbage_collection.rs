@@ -28,10 +28,9 @@ impl Cleanup<'_> {
         list_versions().for_each(|version| slots.prefetch_address(version.slot));
         list_deletions().for_each(|address| rows.prefetch_cell(address));
         list_deletions().for_each(|address| rows.prefetch_group(rows.key.hash_version(&rows.get_version(address))));
+        indexes.iter_mut().for_each(|index| index.remove_unused_items(list_versions(), first_live, pinned));
+        duplicates.remove_unused_items(list_versions().filter(|version| version.is_hashed_by_row), first_live, pinned);
         for version in list_versions() {
-            for index in indexes.iter_mut().chain(version.is_hashed_by_row.then_some(&mut *duplicates)) {
-                index.remove_item_if_unused(&version, first_live, pinned);
-            }
             let Some(address) = rows.get_slots().find_deleted_address(version.slot) else { continue };
             let deletion = rows.get_version(address).begin;
             if deletion >= first_live {

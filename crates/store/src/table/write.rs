@@ -4,12 +4,16 @@
 //! those records: it derives the net change of each slot, and applies it to the ordered indexes. Garbage collection stops at
 //! the first unsealed record. A new slot of the initial contents skips both phases, because no earlier time is read from it.
 
+use smallvec::SmallVec;
 use tidemark_repr::{Diff, RowBatchBuilder, RowRef, Timestamp};
 
 use super::Table;
 use crate::current_rows::Location;
 use crate::item_tree::Lifetime;
 use crate::version::{HEADER_BYTES, Version};
+
+/// The most records that one call seals. A mask of 64 bits covers them.
+const SEALED_RECORD_COUNT: usize = u64::BITS as usize;
 
 impl Table {
     /// Gives the following changes `timestamp`.
@@ -40,6 +44,9 @@ impl Table {
         let cell = self.rows.get_cell(location.address);
         let Version { slot, mut begin, is_hashed_by_row, .. } = Version::decode(cell);
         if begin < self.first_unsealed {
+            if !self.indexes.is_empty() {
+                self.rows.get_slots().prefetch_address(slot);
+            }
             begin = self.undo_log.push_record(cell);
         }
         if count == 0 {
@@ -106,16 +113,17 @@ impl Table {
         }
     }
 
-    /// Seals up to `record_limit` records of the write in progress, and appends their net changes to `diffs`. Returns whether
+    /// Seals some records of the write in progress, and appends their net changes to `diffs`. Returns whether
     /// any are left.
-    pub fn seal_changes(&mut self, record_limit: usize, mut diffs: Option<&mut RowBatchBuilder>) -> bool {
+    pub fn seal_changes(&mut self, mut diffs: Option<&mut RowBatchBuilder>) -> bool {
         let end = self.undo_log.get_live_range().end;
-        let unsealed = self.first_unsealed..end.min(self.first_unsealed + record_limit as u64);
-        let needs_rows = diffs.is_some() || !self.indexes.is_empty() || self.has_duplicates();
-        if !needs_rows {
+        let unsealed = self.first_unsealed..end.min(self.first_unsealed + SEALED_RECORD_COUNT as u64);
+        let has_indexes = !self.indexes.is_empty() || self.has_duplicates();
+        if diffs.is_none() && !has_indexes {
             self.first_unsealed = end;
             return false;
         }
+        let mut changes = SmallVec::<[_; SEALED_RECORD_COUNT]>::new();
         for sequence in unsealed.clone() {
             let old = Version::decode(self.undo_log.get_record(sequence));
             let address = self.rows.get_slots().find_address(old.slot).expect("a slot outlives its records");
@@ -131,18 +139,21 @@ impl Table {
                     diffs.push(new.row, new.count);
                 }
             }
+            changes.extend(has_indexes.then_some((sequence, [old, new])));
+        }
+        let (key_columns, mut ended_mask) = (&self.rows.key.columns, 0u64);
+        let duplicates = self.has_duplicates().then_some((&mut self.duplicates, false));
+        for (index, has_all_slots) in self.indexes.iter_mut().map(|index| (index, true)).chain(duplicates) {
             // A slot keeps its key, so an update does not move it in an index on the key.
-            let (key_columns, is_update) = (&self.rows.key.columns, old.count != 0 && new.count != 0);
-            let duplicates = (new.is_hashed_by_row && !key_columns.is_empty()).then_some(&mut self.duplicates);
-            let mut has_ended_item = false;
-            for index in self.indexes.iter_mut().chain(duplicates) {
-                if !is_update || *index.columns != **key_columns {
-                    has_ended_item |= index.apply_change(&old, &new, sequence);
-                }
-            }
-            if has_ended_item {
-                self.undo_log.mark_for_cleanup(sequence);
-            }
+            let is_on_key = *index.columns == **key_columns;
+            let changes = changes.iter().filter(|(_, [old, new])| {
+                (has_all_slots || new.is_hashed_by_row) && !(is_on_key && old.count != 0 && new.count != 0)
+            });
+            index.apply_changes(changes, |sequence| ended_mask |= 1 << (sequence - unsealed.start));
+        }
+        drop(changes);
+        for sequence in unsealed.clone().filter(|sequence| ended_mask >> (sequence - unsealed.start) & 1 != 0) {
+            self.undo_log.mark_for_cleanup(sequence);
         }
         self.first_unsealed = unsealed.end;
         unsealed.end < end
