@@ -1,12 +1,15 @@
 # K20: some partial partitions stall clients for as long as they last
 
-**Open. Found by** the fault tests.
+**Partly fixed. Found by** the fault tests.
 
 **How it shows.** A frontend is cut off from the coordinator leader only, a view from all replicas of an input, or frontends from different
 log replicas.
 
 **Cause,** by reading. No node relays for another, and a leader stays while its followers hear it.
 
-**Tried.** Nothing yet. The time went to bugs that lose data or answer wrongly in plain use.
+**Fix** of the first case: [detours](../decisions/detours-and-handovers.md) through the other coordinators.
 
-**Test.** An expected failure in `tests/known_issues`: `known_faults.py`.
+**What remains.** Rows take no detour, so the other two cases stall as before. A view could move to a worker that reaches its inputs, if workers reported
+the sources that they cannot reach. Followers of a log would need a second write path.
+
+**Test.** The fault `CoordinatorPartition` on a frontend, an ingest worker and a compute worker; the planted bug `missing-detour`.

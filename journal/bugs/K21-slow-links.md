@@ -16,7 +16,7 @@ later, because `openraft` cannot change it.
 **Cost.** One ping per peer and second. At 320 ms, a follower waits 1.4 s or more before it campaigns. The clock belongs to the process, so one distant
 group slows the timers of the others. A group can stall for the 3 to 4 s that the samples take. Round trips above 500 ms are not supported.
 
-**What remains,** found by the tester of this fix. A coordinator leader that alone has slow links keeps its leadership. At 400 ms each write
-then takes 2 s; before, none committed. Its followers could advise a handover from their round trips.
+**What remained,** found by the tester of this fix. A coordinator leader that alone has slow links keeps its leadership. At 400 ms each write
+then takes 2 s; before, none committed. It now [hands over](../decisions/detours-and-handovers.md); the fault `SlowNetwork` checks that.
 
 **Tests.** `writes_commit_at_a_round_trip_of_400_ms`, `only_a_lasting_delay_to_the_majority_counts`.

@@ -1,13 +1,11 @@
 """Reproduces known bugs on real processes. Usage: known_faults.py BINARY [--control] [CASE...]; by default every case runs.
 
 K17: one coordinator is dead and another restarts. Expected: a write commits within 20 s, because two of three run.
-K20: a frontend is cut off from the coordinator leader only. Expected: a write on it commits within 15 s.
 With --control each case omits its trigger.
 """
 
 import concurrent.futures
 import sys
-import time
 
 import harness
 from harness import is_error, log_message
@@ -34,22 +32,6 @@ def check_k17():
         cluster.kill_nodes("coordinator-01")
         cluster.start_node("coordinator-01")
     return not can_write(cluster, 20) and "no write committed within 20 s"
-
-
-def check_k20():
-    cluster = create_cluster(use_proxies=True)
-    sql = "CREATE TABLE IF NOT EXISTS u (k int); INSERT INTO u VALUES (1)"
-    # An election on a busy machine ends the fault, so only an attempt under one leader counts.
-    for _ in range(5):
-        leader = cluster.find_coordinator_leader()
-        if not is_control:
-            cluster.set_partition((["frontend-00"], [leader]))
-        time.sleep(1)
-        if not harness.wait_until(lambda: not is_error(cluster.try_query(sql)), 15):
-            return "no transaction with DDL committed within 15 s"
-        if cluster.find_coordinator_leader() == leader:
-            return False
-    raise RuntimeError("the coordinator leader changed during every attempt")
 
 
 checks = {name[6:].upper(): function for name, function in list(globals().items()) if name.startswith("check_k")}

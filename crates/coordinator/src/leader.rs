@@ -159,7 +159,9 @@ impl Leader {
                 }
             }
             (_, None) => {}
-            (Report::Heartbeat { memory_bytes }, Some(record)) => record.memory_bytes = memory_bytes,
+            (Report::Heartbeat { memory_bytes, has_detour }, Some(record)) => {
+                record.record_heartbeat(memory_bytes, has_detour, self.active_ms)
+            }
             (Report::LogStatus(status), Some(record)) => record.record_log_status(status, self.active_ms),
             (Report::Archives { statuses, is_history_full }, Some(record)) => {
                 (record.archives, record.is_history_full) = (statuses, is_history_full)

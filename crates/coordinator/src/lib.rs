@@ -13,6 +13,7 @@ mod ddl_admission;
 mod drains;
 mod exclusions;
 mod generations;
+mod handover;
 mod history;
 mod lanes;
 mod leader;
@@ -23,6 +24,7 @@ mod metadata_draft;
 mod node_loads;
 mod node_monitor;
 mod partition_count;
+mod peers;
 mod placement;
 mod reconciler;
 mod register;
@@ -91,6 +93,7 @@ struct Coordinator {
     network: Network,
     hub: FeedHub,
     oracle: OracleClient,
+    peers: Arc<peers::Peers>,
     started_at: Instant,
     /// A random number, from which the epochs of this process are derived.
     epoch_seed: u64,
@@ -124,6 +127,12 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
     let network = &context.network;
     let coordinator = Arc::new(Coordinator {
         config,
+        peers: peers::Peers::start(
+            network,
+            &context.coordinator_addresses,
+            NodeId(context.index),
+            machine.get_group().clone(),
+        ),
         machine,
         state: shared.state,
         network: network.clone(),
@@ -136,10 +145,14 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
     });
     let current = CurrentTerm::default();
     let (for_reports, for_requests) = (current.clone(), current.clone());
-    tidemark_runtime::spawn(coordinator.hub.serve(network, move |request| match (&*for_reports.read(), request) {
-        (Some(term), FeedRequest::Reports(reports)) => term.record_reports(reports),
-        (Some(term), FeedRequest::Witness(report)) => term.record_witness_report(&report),
-        _ => {}
+    tidemark_runtime::spawn(coordinator.hub.serve(network, Service::Feed, move |request| {
+        let Some(term) = &*for_reports.read() else { return false };
+        match request {
+            FeedRequest::Reports(reports) => term.record_reports(reports),
+            FeedRequest::Witness(report) => term.record_witness_report(&report),
+            _ => {}
+        }
+        true
     }));
     tidemark_runtime::spawn(serve_requests(network, Service::Control, move |(epoch, request): (Option<u64>, _)| {
         let is_refusal = matches!(request, ControlRequest::ReportLostCut { .. });

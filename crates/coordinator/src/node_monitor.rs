@@ -21,6 +21,8 @@ pub(crate) struct NodeRecord {
     /// The incarnation and the counter of the latest report.
     sequence: (u64, u64),
     heard_at_ms: u64,
+    /// Since when the node reaches this leader only through another coordinator.
+    detour_since_ms: Option<u64>,
     pub(crate) memory_bytes: u64,
     pub(crate) logs: BTreeMap<LogId, LogStatus>,
     /// Since when each replica in `logs` that has failed reports that.
@@ -37,6 +39,11 @@ pub(crate) struct NodeRecord {
 }
 
 impl NodeRecord {
+    pub(crate) fn record_heartbeat(&mut self, memory_bytes: u64, has_detour: bool, now_ms: u64) {
+        self.memory_bytes = memory_bytes;
+        self.detour_since_ms = has_detour.then(|| self.detour_since_ms.unwrap_or(now_ms));
+    }
+
     pub(crate) fn record_log_status(&mut self, status: LogStatus, now_ms: u64) {
         if status.has_failed {
             self.failed_since_ms.entry(status.log).or_insert(now_ms);
@@ -165,16 +172,22 @@ impl NodeMonitor {
         self.get_log_status(node, log).map_or(0, |status| status.recoverable_timestamp)
     }
 
-    /// Returns whether most nodes that reported to this leader have fallen silent, which suggests that
-    /// the leader, not they, lost its links.
+    /// Returns whether this leader, and not the nodes, has probably lost its links: for `timeout_ms`, most ingest workers
+    /// have needed a detour, or most nodes have needed one or fallen silent.
     pub(crate) fn is_isolated(&self, metadata: &Metadata, timeout_ms: u64, now_ms: u64) -> bool {
         let nodes =
             metadata.nodes.values().filter(|node| node.role != Role::Coordinator && node.status == NodeStatus::Up);
+        let has_detour = |node: NodeId| {
+            let since_ms = self.nodes.get(&node).and_then(|record| record.detour_since_ms);
+            since_ms.is_some_and(|since_ms| now_ms >= since_ms + timeout_ms)
+        };
         let is_silent = |node: NodeId| {
             self.nodes.get(&node).is_some_and(NodeRecord::has_reported)
                 && self.get_silence_ms(node, now_ms) >= timeout_ms
         };
-        nodes.clone().filter(|node| is_silent(node.id)).count() * 2 > nodes.count()
+        let ingest_workers = nodes.clone().filter(|node| node.role == Role::Ingest);
+        has_majority(&Vec::from_iter(ingest_workers.map(|node| node.id)), has_detour)
+            || has_majority(&Vec::from_iter(nodes.map(|node| node.id)), |node| has_detour(node) || is_silent(node))
     }
 
     pub(crate) fn get_log_status(&self, node: NodeId, log: LogId) -> Option<&LogStatus> {

@@ -11,7 +11,7 @@ use tidemark_protocol::control::{
     CommitDecision, ControlRequest, ControlResponse, FeedEvent, FeedMessage, NodeReport, RequestId, WitnessReport,
 };
 use tidemark_protocol::node::NodeHealth;
-use tidemark_repr::{NodeId, SqlError, SqlState, Timestamp};
+use tidemark_repr::{SqlError, SqlState, Timestamp};
 use tidemark_runtime::timing::{MAINTENANCE_INTERVAL, WARNING_INTERVAL};
 use tidemark_runtime::{RpcClient, Service};
 use tidemark_timeline::{OracleValue, get_closed_timestamp};
@@ -25,7 +25,7 @@ use crate::state::{Command, RequestStatus};
 use crate::stored::encode_command;
 use crate::upgrade::Upgrade;
 
-const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const HANDOVER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// DDL waits this long for the stages of its views, which usually take a millisecond. Later ones are a second generation.
 const MAX_PLANNING_WAIT_MS: u64 = 1_000;
 /// The start of the year 3000. A greater value is most likely in another unit than milliseconds.
@@ -75,7 +75,7 @@ impl LeaderTerm {
         tokio::select! {
             result = self.commit_cuts() => result,
             result = self.publish_cuts() => result,
-            result = self.resign_when_isolated() => result,
+            result = self.hand_over_when_impaired() => result,
             result = self.warn_of_awaited_witnesses() => result,
             result = self.repeat_stalled_publication() => result,
             result = self.plan_requested_views() => result,
@@ -272,19 +272,13 @@ impl LeaderTerm {
         }
     }
 
-    async fn resign_when_isolated(&self) -> anyhow::Result<()> {
-        let group = self.coordinator.machine.get_group();
-        for attempt in 0.. {
-            tokio::time::sleep(ISOLATION_CHECK_INTERVAL).await;
+    async fn hand_over_when_impaired(&self) -> anyhow::Result<()> {
+        loop {
+            tokio::time::sleep(HANDOVER_CHECK_INTERVAL).await;
             let metadata = self.coordinator.state.read().metadata.clone();
-            let peers: Vec<NodeId> =
-                group.get_status().voters.into_iter().filter(|id| *id != self.term.leader).collect();
-            if !peers.is_empty() && self.leader.lock().is_isolated(&metadata) {
-                tracing::warn!("most nodes are silent; handing leadership to another coordinator");
-                group.transfer_leadership(peers[attempt % peers.len()]).await.ok();
-            }
+            let is_isolated = self.leader.lock().is_isolated(&metadata);
+            self.coordinator.peers.review_leadership(is_isolated).await;
         }
-        Ok(())
     }
 
     /// Answers `request`, or returns `None` if the term ends first.

@@ -87,8 +87,10 @@ pub enum FeedRequest {
     Unsubscribe,
     /// Reports of the sender, and of the nodes that it relays.
     Reports(Vec<NodeReport>),
-    /// The report of a witness or an ingest worker. It goes to the leader directly, also before the node has registered.
+    /// The report of a witness or an ingest worker. It bypasses the relay, and is sent also before the node has registered.
     Witness(WitnessReport),
+    /// Asks whether reports on this connection reach the leader. Otherwise it gets no answer.
+    Ping,
 }
 
 /// States that a node follows a leader, and how much of that leader's lineage the node's disk proves.
@@ -120,6 +122,8 @@ pub enum Report {
     Heartbeat {
         /// The resident memory of its process.
         memory_bytes: u64,
+        /// Whether it reaches the leader only through another coordinator.
+        has_detour: bool,
     },
     /// A worker's frontiers.
     Frontiers(FrontierReport),

@@ -17,6 +17,8 @@ pub enum FeedFrame {
     Message(FeedMessage),
     /// Some items of the next snapshot on this connection.
     SnapshotItems(Vec<Arc<Item>>),
+    /// The answer to a ping, if reports on this connection reach the leader.
+    Pong,
 }
 
 impl FeedFrame {
@@ -53,6 +55,7 @@ impl FeedAssembler {
                 self.0.extend(items);
                 None
             }
+            FeedFrame::Pong => None,
             FeedFrame::Message(mut message) => {
                 if let FeedEvent::Snapshot(metadata) = &mut message.event {
                     Arc::make_mut(&mut Arc::make_mut(metadata).catalog).insert_items(std::mem::take(&mut self.0));

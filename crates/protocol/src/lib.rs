@@ -8,6 +8,7 @@
 
 pub mod backpressure;
 pub mod control;
+pub mod coordinator;
 pub mod feed_frame;
 pub mod history;
 pub mod load;

@@ -77,7 +77,8 @@ fn can_overlap(topology: Topology, step: &Step, fault: Fault) -> bool {
 pub fn generate_schedule(topology: Topology) -> Vec<Step> {
     let (mut random, mut types) = (rand::rng(), list_fault_types());
     types.retain(|&(kind, target)| count_required_nodes(kind, target) <= count_nodes(topology, target));
-    types.retain(|&(kind, _)| kind != ZoneLoss || topology.coordinator_count >= MIN_REDUNDANT_COUNT);
+    let needs_followers = |kind, target| kind == ZoneLoss || (kind == CoordinatorPartition && target != Ingest);
+    types.retain(|&(kind, target)| !needs_followers(kind, target) || topology.coordinator_count >= MIN_REDUNDANT_COUNT);
     let kinds: BTreeSet<FaultKind> = types.iter().map(|(kind, _)| *kind).collect();
     let mut first_kinds = kinds.iter().copied().sample(&mut random, rand::random_range(KIND_COUNTS));
     // A burst tries the most interleavings per CPU second.

@@ -15,6 +15,8 @@ const OUTAGE_BUGS: &[&str] = &[
     "token-of-start-epoch",
     "unreachable-leader-stays",
     "log-stays-in-shared-zone",
+    "missing-detour",
+    "impaired-coordinator-leads",
     "both-lanes-disturbed",
     "permanent-write-limit",
 ];
@@ -23,6 +25,8 @@ const OUTAGE_BUGS: &[&str] = &[
 const DISABLED_FIXES: &[PlantedBug] = &[
     PlantedBug { name: "both-lanes-disturbed", faults: &[(Repartition, Frontend); 3] },
     PlantedBug { name: "log-stays-in-shared-zone", faults: &[(ZoneLoss, Ingest); 3] },
+    PlantedBug { name: "missing-detour", faults: &[(CoordinatorPartition, Frontend)] },
+    PlantedBug { name: "impaired-coordinator-leads", faults: &[(SlowNetwork, CoordinatorLeader)] },
     PlantedBug { name: "unchecked-incarnation", faults: &[(DuplicateOfPausedProcess, Ingest)] },
     PlantedBug { name: "token-without-epoch", faults: &[(Fork, CoordinatorLeader)] },
     PlantedBug { name: "token-past-end-of-epoch", faults: &[(Fork, CoordinatorLeader)] },

@@ -95,3 +95,13 @@ async fn promises_hold_while_views_are_repartitioned() {
 async fn two_zones_serve_while_the_third_is_lost() {
     check_faults(&[(ZoneLoss, Ingest)]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_impaired_coordinator_hands_over_and_a_frontend_takes_a_detour() {
+    check_faults(&[
+        (SlowProcessor, CoordinatorLeader),
+        (IngestPartition, CoordinatorLeader),
+        (CoordinatorPartition, Frontend),
+    ])
+    .await;
+}

@@ -81,14 +81,18 @@ pub enum FaultKind {
     /// The same on the coordinators, with DDL as the last of those entries. A frontend restarts meanwhile,
     /// and its first answer must reflect that DDL.
     StaleCatalog,
-    /// A log leader and the coordinator leader cannot reach each other. This fault and the next five last at
-    /// least until the node leads no log and every session has succeeded.
+    /// The link between the node and the coordinator leader is blocked in one direction or both, until every session has
+    /// succeeded and the node is listed as up after the node timeout.
     CoordinatorPartition,
+    /// The coordinator leader and the ingest workers cannot reach each other. This fault and the next five last at least
+    /// until the node leads nothing and every session has succeeded.
+    IngestPartition,
     /// A log leader and one frontend cannot reach each other.
     FrontendPartition,
-    /// The links of a log leader have a delay of 100 ms, except those to its followers, which thus keep it.
+    /// The links of a log leader have a delay of 100 ms, except those to its followers, which thus keep it. A
+    /// coordinator has that delay on all links that it sends on.
     SlowNetwork,
-    /// A log leader runs for a tenth of the time, in pauses that are too short for an election.
+    /// A leader runs for a tenth of the time, in pauses that are too short for an election.
     SlowProcessor,
     /// The leader of a log or of the coordinators dials other nodes, but closes the connections that they dial.
     RefusedConnections,
@@ -260,6 +264,8 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[StaleMajority], &[Target::Ingest]);
     add_types(&[StaleCatalog], &[Target::CoordinatorLeader]);
     add_types(&[CoordinatorPartition, FrontendPartition, SlowNetwork, SlowProcessor], &[Target::Ingest]);
+    add_types(&[CoordinatorPartition], &[Target::Frontend, Target::UnreplicatedCompute]);
+    add_types(&[IngestPartition, SlowNetwork, SlowProcessor], &[Target::CoordinatorLeader]);
     add_types(&[KillDuringHydration, DelayedInputs, OverloadedViews], &[Target::UnreplicatedCompute]);
     add_types(&[KillWhileIdle], &[Target::CoordinatorLeader, Target::Ingest, Target::UnreplicatedCompute]);
     add_types(&[RefusedConnections, UnacceptedConnections], &[Target::CoordinatorLeader, Target::Ingest]);

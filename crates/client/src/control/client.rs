@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tidemark_catalog::CatalogOp;
-use tidemark_catalog::metadata::Metadata;
+use tidemark_catalog::metadata::{Metadata, Role};
 use tidemark_protocol::backpressure::{WriteLimits, WriteUsage};
 use tidemark_protocol::control::{
     ClusterDescription, CommitDecision, CommitOutcome, ControlRequest, ControlResponse, LogStatus, Registration,
@@ -15,7 +15,7 @@ use tidemark_protocol::control::{
 use tidemark_protocol::load::ViewStatistics;
 use tidemark_repr::{CollectionId, LogId, NodeId, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_runtime::timing::{CALL_TIMEOUT, RETRY_INTERVAL};
-use tidemark_runtime::{Network, RpcClient, RpcError, Service, Superseded};
+use tidemark_runtime::{Network, RpcClient, RpcError, RpcPool, Service, Superseded, serve_requests};
 use tidemark_timeline::{
     Compaction, Cut, CutHistory, FrontierReport, FrontierSummary, Lineage, LogHead, LostCuts, OracleValue, Pace,
     get_closed_timestamp, get_cut_timestamp,
@@ -42,10 +42,15 @@ pub struct ControlConfig {
     pub registration: Option<Registration>,
 }
 
+/// A request with the epoch of its sender.
+type EpochRequest = (Option<u64>, ControlRequest);
+
 struct ClientState {
+    network: Network,
     link: Arc<FeedLink>,
     coordinator_addresses: Vec<String>,
-    coordinators: Vec<RpcClient<(Option<u64>, ControlRequest), ControlResponse>>,
+    coordinators: RpcPool<EpochRequest, ControlResponse>,
+    detours: RpcPool<EpochRequest, ControlResponse>,
 }
 
 /// Follows the coordinator's feed, sends reports, and retries requests across leader changes.
@@ -76,10 +81,11 @@ impl ControlClient {
         lineage: Lineage,
     ) -> anyhow::Result<Self> {
         anyhow::ensure!(!coordinator_addresses.is_empty(), "no coordinator address is configured");
-        let coordinators = coordinator_addresses.iter();
         let state = Arc::new(ClientState {
             link: FeedLink::start(network, &coordinator_addresses, lineage),
-            coordinators: coordinators.map(|address| RpcClient::new(network, address, Service::Control)).collect(),
+            coordinators: RpcPool::new(network, Service::Control),
+            detours: RpcPool::new(network, Service::ControlDetour),
+            network: network.clone(),
             coordinator_addresses,
         });
         Ok(Self { node_id: NodeId(u32::MAX), incarnation: 0, state })
@@ -100,10 +106,33 @@ impl ControlClient {
         (self.node_id, self.incarnation) = (node.id, registered.metadata_version);
         *self.get_feed().own_incarnation.lock() = Some((node.id, node.incarnation));
         // Most nodes never send another request, and an open connection costs the leader its heartbeats.
-        self.state.coordinators.iter().for_each(RpcClient::disconnect);
-        let is_worker = node.role.is_worker();
-        self.state.link.start_reporting(node.id, registered.metadata_version, is_worker);
+        for address in self.get_coordinator_addresses().iter() {
+            self.state.coordinators.get_client(address).disconnect();
+        }
+        if node.role == Role::Coordinator {
+            let client = self.clone();
+            let forward_request = move |request| client.clone().forward_request(request);
+            tidemark_runtime::spawn(serve_requests(&self.state.network, Service::ControlDetour, forward_request));
+        }
+        self.state.link.start_reporting(node.id, registered.metadata_version, node.role);
         Ok(())
+    }
+
+    /// Sends another node's `request` to the leader. It does so at most once, because the sender counts the copies.
+    async fn forward_request(self, request: EpochRequest) -> ControlResponse {
+        let leader = *self.get_feed().leader.borrow();
+        let Some(client) = self.find_leader_client(leader, None) else { return ControlResponse::NotLeader };
+        let response = tokio::time::timeout(CALL_TIMEOUT, client.call(request)).await;
+        response.ok().and_then(Result::ok).unwrap_or(ControlResponse::NotLeader)
+    }
+
+    fn find_leader_client(
+        &self,
+        leader: Option<(u64, NodeId)>,
+        detour: Option<NodeId>,
+    ) -> Option<Arc<RpcClient<EpochRequest, ControlResponse>>> {
+        let pool = if detour.is_some() { &self.state.detours } else { &self.state.coordinators };
+        Some(pool.get_client(self.get_coordinator_addresses().get(detour.unwrap_or(leader?.1).0 as usize)?))
     }
 
     pub(super) fn get_feed(&self) -> &Feed {
@@ -420,14 +449,14 @@ impl ControlClient {
 
     /// Returns the leader's response, and an upper bound of the copies of `request` that were sent.
     async fn call_leader_counting_copies(&self, request: &ControlRequest) -> Result<(ControlResponse, u32), RpcError> {
-        let coordinators = &self.state.coordinators;
+        let mut detour = self.state.link.detour.subscribe();
         let mut leader = self.get_feed().leader.subscribe();
         let mut last_failure = "no coordinator has announced itself as leader".to_owned();
         let attempts = async {
             let mut copy_count = 0;
             loop {
-                let known = *leader.borrow_and_update();
-                if let Some(coordinator) = known.and_then(|(_, id)| coordinators.get(id.0 as usize)) {
+                let (known, route) = (*leader.borrow_and_update(), *detour.borrow_and_update());
+                if let Some(coordinator) = self.find_leader_client(known, route) {
                     let epoch = self.get_feed().lineage.borrow().get_epoch();
                     let call = tokio::time::timeout(CALL_TIMEOUT, coordinator.call((epoch, request.clone())));
                     copy_count += 1;
@@ -439,6 +468,7 @@ impl ControlClient {
                             Err(_) => format!("the leader did not answer within {CALL_TIMEOUT:?}"),
                         },
                         _ = leader.changed() => continue,
+                        _ = detour.changed() => continue,
                     };
                 }
                 tokio::time::timeout(RETRY_INTERVAL, leader.changed()).await.ok();

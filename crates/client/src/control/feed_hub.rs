@@ -97,12 +97,18 @@ impl FeedHub {
         }
     }
 
-    /// Registers the feed service at once and returns the future that serves it.
-    pub fn serve<Handler>(&self, network: &Network, handle_reports: Handler) -> impl Future<Output = ()> + use<Handler>
+    /// Registers `service` at once and returns the future that serves it. `handle_reports` gets reports and pings, and
+    /// returns whether they reach the leader.
+    pub fn serve<Handler>(
+        &self,
+        network: &Network,
+        service: Service,
+        handle_reports: Handler,
+    ) -> impl Future<Output = ()> + use<Handler>
     where
-        Handler: Fn(FeedRequest) + Clone + Send + 'static,
+        Handler: Fn(FeedRequest) -> bool + Clone + Send + 'static,
     {
-        let (hub, mut listener) = (self.clone(), network.listen(Service::Feed));
+        let (hub, mut listener) = (self.clone(), network.listen(service));
         async move {
             let mut connections = JoinSet::new();
             for id in 0.. {
@@ -117,7 +123,7 @@ impl FeedHub {
         self,
         id: u64,
         (sender, mut receiver): Connection<FeedFrame, FeedRequest>,
-        handle_reports: impl Fn(FeedRequest),
+        handle_reports: impl Fn(FeedRequest) -> bool,
     ) {
         let received_count = metrics::counter!("tidemark_feed_messages_received_total");
         while let Ok(request) = receiver.receive().await {
@@ -127,7 +133,8 @@ impl FeedHub {
                     self.synchronize_subscriber(id, &sender, metadata_version).await
                 }
                 FeedRequest::Unsubscribe => drop(self.0.lock().subscribers.remove(&id)),
-                FeedRequest::Reports(_) | FeedRequest::Witness(_) => handle_reports(request),
+                FeedRequest::Reports(_) | FeedRequest::Witness(_) => _ = handle_reports(request),
+                FeedRequest::Ping => drop(handle_reports(request).then(|| sender.send(&FeedFrame::Pong))),
             }
         }
         self.0.lock().subscribers.remove(&id);
@@ -180,7 +187,7 @@ mod tests {
         let (hub, event) = (FeedHub::default(), FeedEvent::Published(Default::default()));
         hub.broadcast(&FeedMessage { term: 1, leader: NodeId(0), sequence: 1, event }, &Arc::new(metadata));
         let network = Network::bind(NetworkConfig::for_loopback("node", "test")).await.unwrap();
-        tokio::spawn(hub.serve(&network, drop));
+        tokio::spawn(hub.serve(&network, Service::Feed, |_| true));
         let connection = network.connect::<FeedRequest, FeedFrame>(network.get_address(), Service::Feed);
         let (sender, mut receiver) = connection.await.unwrap();
         assert_eq!(sender.get_protocol_version(), tidemark_runtime::PROTOCOL_VERSION);

@@ -2,25 +2,29 @@
 //!
 //! A node stays connected to every coordinator, so a new leader reaches it without a reconnect. While
 //! its relay delivers, it unsubscribes from the coordinators and reports through the relay. Heartbeats
-//! always go directly and repeat the whole state, so a failed relay never makes a node look dead.
+//! bypass the relay and repeat the whole state, so a failed relay never makes a node look dead. What goes to the leader
+//! takes the node's [`Route`].
+
+mod detour;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_catalog::metadata::Metadata;
+use tidemark_catalog::metadata::{Metadata, Role};
 use tidemark_protocol::control::{FeedMessage, FeedRequest, NodeReport, Report, WitnessReport};
 use tidemark_protocol::feed_frame::{FeedAssembler, FeedFrame};
 use tidemark_repr::{LogId, NodeId};
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, HEARTBEAT_INTERVAL, RETRY_INTERVAL, STATUS_TIMEOUT};
 use tidemark_runtime::{Network, Sender, Service};
 use tidemark_timeline::Lineage;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use super::capacity::sample_capacity;
 use super::feed::Feed;
+use super::route::Route;
 
 /// A relay collects frontier reports for this long before it forwards them in one message.
 const RELAY_BATCH_WINDOW: Duration = Duration::from_micros(500);
@@ -30,6 +34,8 @@ const INTERVAL_PER_EXCEPTION: Duration = Duration::from_millis(1);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Source {
     Coordinator(NodeId),
+    /// The feed as this coordinator receives it.
+    Detour(NodeId),
     Relay,
 }
 
@@ -81,6 +87,7 @@ struct LinkState {
     latest_reports: BTreeMap<ReportKey, Report>,
     witness_report: Option<WitnessReport>,
     leader: Option<(u64, NodeId)>,
+    route: Route,
     /// When the relay last delivered, while it is in use.
     relay_heard_at: Option<Instant>,
     /// When any source last delivered.
@@ -93,6 +100,12 @@ struct LinkState {
 
 impl LinkState {
     fn find_leader_sender(&self) -> Option<&Sender<FeedRequest>> {
+        let detour =
+            self.route.get_working_detour().and_then(|coordinator| self.senders.get(&Source::Detour(coordinator)));
+        detour.or_else(|| self.find_direct_sender())
+    }
+
+    fn find_direct_sender(&self) -> Option<&Sender<FeedRequest>> {
         self.leader.and_then(|(_, leader)| self.senders.get(&Source::Coordinator(leader)))
     }
 
@@ -149,6 +162,8 @@ impl LinkState {
 
 pub(super) struct FeedLink {
     pub(super) feed: Feed,
+    /// The coordinator through which requests reach the leader, while the direct route has failed.
+    pub(super) detour: watch::Sender<Option<NodeId>>,
     network: Network,
     state: Mutex<LinkState>,
     has_relayed_reports: Notify,
@@ -158,6 +173,7 @@ impl FeedLink {
     pub(super) fn start(network: &Network, coordinator_addresses: &[String], lineage: Lineage) -> Arc<Self> {
         let link = Arc::new(Self {
             feed: Feed::new(lineage),
+            detour: watch::Sender::default(),
             network: network.clone(),
             state: Mutex::default(),
             has_relayed_reports: Notify::new(),
@@ -168,21 +184,26 @@ impl FeedLink {
                 link.follow_source(Source::Coordinator(NodeId(index as u32)), &address).await
             });
         }
+        tidemark_runtime::spawn(link.clone().maintain_route(coordinator_addresses.to_vec()));
         link
     }
 
-    /// Starts reporting as `node`. A worker also serves as a relay and uses one.
-    pub(super) fn start_reporting(self: &Arc<Self>, node: NodeId, incarnation: u64, is_worker: bool) {
+    /// Starts reporting as `node`. A worker also serves as a relay and uses one, and a coordinator serves detours.
+    pub(super) fn start_reporting(self: &Arc<Self>, node: NodeId, incarnation: u64, role: Role) {
         self.state.lock().identity = Some((node, incarnation));
         tidemark_runtime::spawn(self.clone().send_heartbeats(node));
         let link = self.clone();
         tidemark_runtime::spawn(sample_capacity(move |capacity| link.send_report(Report::Capacity(capacity), false)));
-        if is_worker {
+        if role == Role::Coordinator {
+            self.serve_feed_detours();
+        }
+        if role.is_worker() {
             let link = self.clone();
-            tidemark_runtime::spawn(self.feed.hub.serve(&self.network, move |request| {
+            tidemark_runtime::spawn(self.feed.hub.serve(&self.network, Service::Feed, move |request| {
                 if let FeedRequest::Reports(reports) = request {
                     link.relay_reports(reports);
                 }
+                true
             }));
             tidemark_runtime::spawn(self.clone().flush_relay_batches());
             tidemark_runtime::spawn(self.clone().follow_relays(node));
@@ -260,8 +281,7 @@ impl FeedLink {
 
     async fn send_heartbeats(self: Arc<Self>, node: NodeId) {
         loop {
-            let heartbeat =
-                Report::Heartbeat { memory_bytes: tidemark_runtime::process::read_resident_bytes().unwrap_or(0) };
+            let memory_bytes = tidemark_runtime::process::read_resident_bytes().unwrap_or(0);
             let metadata = self.feed.metadata.borrow().clone();
             let is_replica = |log: &LogId| {
                 metadata.logs.get(log).is_some_and(|log| log.replicas.contains(&node) || log.retiring.contains(&node))
@@ -272,6 +292,8 @@ impl FeedLink {
                     ReportKey::LogHead(log) | ReportKey::LogStatus(log) => is_replica(log),
                     _ => true,
                 });
+                let heartbeat =
+                    Report::Heartbeat { memory_bytes, has_detour: state.route.get_working_detour().is_some() };
                 state.latest_reports.insert(ReportKey::Heartbeat, heartbeat);
                 // A node that can send but not receive is of no use, and must time out like a dead one.
                 if state.feed_heard_at.is_some_and(|heard_at| heard_at.elapsed() < HEARTBEAT_INTERVAL) {
@@ -342,18 +364,27 @@ impl FeedLink {
     }
 
     async fn receive_messages(&self, source: Source, address: &str) -> Result<(), tidemark_runtime::RpcError> {
-        let (sender, mut receiver) = self.network.connect::<FeedRequest, FeedFrame>(address, Service::Feed).await?;
+        let service = if let Source::Detour(_) = source { Service::FeedDetour } else { Service::Feed };
+        let (sender, mut receiver) = self.network.connect::<FeedRequest, FeedFrame>(address, service).await?;
         {
             let mut state = self.state.lock();
             if source == Source::Relay || state.relay_heard_at.is_none() {
                 sender.send(&self.build_subscription())?;
+            }
+            if let Source::Detour(_) = source {
+                sender.send(&FeedRequest::Ping)?;
             }
             state.senders.insert(source, sender.clone());
         }
         let mut snapshot_requested_at: Option<Instant> = None;
         let mut assembler = FeedAssembler::default();
         loop {
-            let Some(message) = assembler.push_frame(receiver.receive().await?) else { continue };
+            let frame = receiver.receive().await?;
+            // A large snapshot delays the answers to pings.
+            if let FeedFrame::Pong | FeedFrame::SnapshotItems(_) = frame {
+                self.record_answer(source);
+            }
+            let Some(message) = assembler.push_frame(frame) else { continue };
             if self.feed.apply_message(&message).is_err()
                 && snapshot_requested_at.is_none_or(|time| time.elapsed() > BACKGROUND_INTERVAL)
             {
@@ -371,6 +402,7 @@ impl FeedLink {
         let leader = *self.feed.leader.borrow();
         if leader != state.leader {
             state.leader = leader;
+            state.send_pings();
             state.send_witness_report();
             state.resend_reports();
         }

@@ -11,6 +11,7 @@ mod feed_hub;
 mod feed_link;
 mod oracle;
 mod reads;
+mod route;
 
 pub use client::{ControlClient, ControlConfig};
 pub use feed_hub::FeedHub;

@@ -164,7 +164,7 @@ fn feed_messages_keep_their_bytes() {
         FeedEvent::Summary(Arc::new(summary)),
     ];
     let reports = [
-        Report::Heartbeat { memory_bytes: 1 },
+        Report::Heartbeat { memory_bytes: 1, has_detour: true },
         Report::Frontiers(build_frontiers()),
         Report::Upper(1),
         Report::LogHead(LogHead { log: LogId(1), position: POSITION, tables: vec![(COLLECTION, 2)] }),
@@ -213,7 +213,10 @@ fn feed_messages_keep_their_bytes() {
     let mut encodings = Encodings::default();
     encodings
         .add_messages("FeedMessage", events.map(|event| FeedMessage { term: 1, leader: NODE, sequence: 2, event }));
-    encodings.add_messages("FeedRequest", [FeedRequest::Subscribe { metadata_version: 1 }, FeedRequest::Unsubscribe]);
+    encodings.add_messages(
+        "FeedRequest",
+        [FeedRequest::Subscribe { metadata_version: 1 }, FeedRequest::Unsubscribe, FeedRequest::Ping],
+    );
     encodings.add_messages("FeedRequest", reports);
     encodings.assert_pinned("feed");
 }

@@ -74,6 +74,12 @@ pub enum Service {
     Memory,
     /// The admission of snapshots whose timestamp is not chosen yet.
     SnapshotAdmission,
+    /// [`Service::Feed`] through a coordinator, for a node that cannot reach the leader.
+    FeedDetour,
+    /// The same for [`Service::Control`].
+    ControlDetour,
+    /// The probes by which coordinators measure their delays.
+    CoordinatorProbe,
 }
 
 /// A failure of a connection or of a request.

@@ -1,6 +1,7 @@
 //! Applies a fault to a cluster and undoes it.
 
 mod burst;
+mod coordinators;
 mod exclusion;
 mod fork;
 mod history;
@@ -193,14 +194,13 @@ impl Injector<'_> {
                 cluster.start_node(self.topology.list_frontends().start)?;
                 tokio::join!(self.block_links(&leader_links), witness.check_visibility(0)).1?;
             }
-            FaultKind::CoordinatorPartition => {
-                let peer = choose_node(cluster, Target::CoordinatorLeader, &[], &mut self.random).await?;
-                let links = list_links(node, [peer]).concat();
-                cluster.network.set_condition(&links, Some(Condition::Blocked));
-                // A log leader with a relay needs no link to the coordinator leader.
-                let result = self.wait_for_service(self.topology.spare_count == 0).await;
-                cluster.network.set_condition(&links, None);
-                result?;
+            FaultKind::CoordinatorPartition => self.block_link_to_leader().await?,
+            FaultKind::IngestPartition => {
+                self.impair_links(&list_links(node, self.topology.list_ingest_workers()).concat(), Condition::Blocked)
+                    .await?;
+            }
+            FaultKind::SlowNetwork if self.topology.list_coordinators().contains(&node) => {
+                self.impair_links(&outbound, Condition::Delayed(SLOW_NETWORK_DELAY)).await?;
             }
             FaultKind::FrontendPartition => {
                 let peer = self.random.random_range(self.topology.list_frontends());
@@ -344,11 +344,7 @@ impl Injector<'_> {
         while must_be_replaced
             && !self.cluster.query_nodes(0, LEADERS_SQL).await.is_ok_and(|leaders| !leaders.contains(&self.node))
         {
-            ensure!(
-                started_at.elapsed() < RECOVERY_TIMEOUT,
-                "{} still leads a log",
-                self.topology.get_node_name(self.node)
-            );
+            ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "{} still leads", self.topology.get_node_name(self.node));
             sleep(Duration::from_millis(50)).await;
         }
         self.workload.wait_until_recovered().await.context("the fault has not ended")?;
