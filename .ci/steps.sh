@@ -14,6 +14,7 @@ install_dependencies() {
     command -v npm >/dev/null || packages+=(npm)
     command -v chromium >/dev/null || packages+=(chromium)
     command -v shellcheck >/dev/null || packages+=(shellcheck)
+    command -v systemd-analyze >/dev/null || packages+=(systemd)
     if [ ${#packages[@]} -gt 0 ]; then
         apt-get update -q
         DEBIAN_FRONTEND=noninteractive apt-get install -qy --no-install-recommends "${packages[@]}"
@@ -57,6 +58,7 @@ run_tests() {
 run_external_tests() {
     tests/clients/run --skip rewrite_a_large_table --test-threads $((($(nproc) + 1) / 2))
     cargo test --workspace --locked --test postgres -- --ignored
+    "$LINTERS/bin/python" tests/deploy/check.py "$BINARY"
 }
 
 # Each open bug must still show, and for its own reason.
