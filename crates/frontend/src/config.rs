@@ -32,9 +32,12 @@ pub struct Config {
     /// The largest SQL string.
     #[arg(long, default_value_t = 8 << 20)]
     pub max_statement_bytes: usize,
-    /// The largest input of one COPY, and the largest protocol message.
-    #[arg(long, default_value_t = 256 << 20)]
-    pub max_copy_bytes: usize,
+    /// The largest input of one COPY, and the largest protocol message. By default only messages are limited, to 256 MiB.
+    #[arg(long)]
+    pub max_copy_bytes: Option<usize>,
+    /// A transaction that writes more than this uses temporary files in the data directory, and commits in chunks.
+    #[arg(long, default_value_t = tidemark_protocol::write::DEFAULT_WRITE_BUFFER_BYTES)]
+    pub write_buffer_bytes: usize,
     /// The most memory that one query, or the snapshot of one subscription, may use for rows.
     #[arg(long, default_value_t = 1 << 30)]
     pub max_result_bytes: usize,

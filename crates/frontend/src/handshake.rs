@@ -20,6 +20,7 @@ use crate::session::Session;
 use crate::settings::Values;
 use crate::threads::SessionThread;
 
+const DEFAULT_MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// The sessions that superusers may open beyond `max_connections`.
 const RESERVED_CONNECTION_COUNT: usize = 8;
 /// The prefix of protocol extensions among the startup parameters.
@@ -56,7 +57,8 @@ pub async fn open_session(
     let Handshake { mut socket, mut output, .. } = handshake;
     match result {
         Ok((registration, values, floor)) => {
-            socket.set_max_frame_bytes(frontend.config.max_copy_bytes.max(frontend.config.max_statement_bytes));
+            let max_message_bytes = frontend.config.max_copy_bytes.unwrap_or(DEFAULT_MAX_MESSAGE_BYTES);
+            socket.set_max_frame_bytes(max_message_bytes.max(frontend.config.max_statement_bytes));
             Some(Box::new(Session::new(frontend, thread, Connection::new(socket, output, registration), values, floor)))
         }
         Err(error) => {

@@ -62,6 +62,7 @@ pub struct Frontend {
 /// Starts serving SQL on the current runtime, and returns once the listener is bound.
 pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<FrontendHandle> {
     NodeMemory::get_current().get_statement_pool().set_limit_bytes(config.max_memory_bytes);
+    tidemark_protocol::write::enable_spills(node.data_directory.clone(), config.write_buffer_bytes);
     let security = Security::load(&config, &node.control.get_metadata().catalog, node.deployment_identity)?;
     let worker_count = Handle::current().get_worker_count();
     pool::start(PoolConfig { background_priority: config.subscription_priority, ..PoolConfig::default() });

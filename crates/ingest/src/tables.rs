@@ -109,6 +109,9 @@ pub struct Tables {
     upper: Timestamp,
     /// The detached partitions, each with the writes of the cuts after its [`BulkWrite`].
     deferred_writes: BTreeMap<PartitionId, Vec<(Timestamp, Vec<PartitionWrites>)>>,
+    /// A partition of the bulk write that started while none was detached. Others may start only until that one ends, so
+    /// overlapping bulk writes cannot prevent checkpoints forever.
+    first_detached: Option<PartitionId>,
 }
 
 /// Writes of one cut that another thread applies, while later cuts advance the other partitions.
@@ -124,8 +127,17 @@ pub struct AppliedBulkWrite(Tables);
 impl BulkWrite {
     /// Applies the writes. They become readable after [`Tables::attach_partitions`], when the upper next advances.
     pub fn apply_writes(mut self) -> AppliedBulkWrite {
-        for (&partition, writes) in &self.writes {
-            self.tables.apply_writes(partition, self.timestamp, writes);
+        for (partition, mut writes) in self.writes {
+            // The chunks of a stage are freed as the table grows.
+            while !writes.is_empty() {
+                let mut change_count = 0;
+                let last_index = writes.iter().position(|writes| {
+                    change_count += writes.changes.len();
+                    change_count >= SLICE_CHANGE_COUNT
+                });
+                let next_writes = Vec::from_iter(writes.drain(..=last_index.unwrap_or(writes.len() - 1)));
+                self.tables.apply_writes(partition, self.timestamp, &next_writes);
+            }
         }
         AppliedBulkWrite(self.tables)
     }
@@ -169,18 +181,22 @@ impl Tables {
     /// Leaves `writes`, which belong to the cut at `timestamp`, to the result. Until it is attached, their partitions
     /// keep their upper and defer later writes, and no checkpoint may be taken.
     pub fn detach_partitions(&mut self, timestamp: Timestamp, writes: CutWrites) -> BulkWrite {
-        assert!(!self.has_detached_partitions(), "another bulk write is in progress");
+        assert!(!writes.keys().any(|partition| self.is_detached(*partition)), "a partition is detached already");
+        if !self.has_detached_partitions() {
+            self.first_detached = writes.keys().next().copied();
+        }
         let tables = writes.keys().map(|partition| (*partition, self.tables[partition].clone())).collect();
-        self.deferred_writes = writes.keys().map(|partition| (*partition, Vec::new())).collect();
+        self.deferred_writes.extend(writes.keys().map(|partition| (*partition, Vec::new())));
         BulkWrite { tables: Self { tables, ..Self::default() }, timestamp, writes }
     }
 
     /// Ends the detachment, and applies the deferred writes.
     pub fn attach_partitions(&mut self, AppliedBulkWrite(applied): AppliedBulkWrite) {
-        for (partition, deferred_writes) in std::mem::take(&mut self.deferred_writes) {
+        for (partition, applied_table) in applied.tables {
+            let deferred_writes = self.deferred_writes.remove(&partition).expect("the partition is detached");
             // It may have been dropped meanwhile.
             let Some(table) = self.tables.get_mut(&partition) else { continue };
-            table.clone_from(&applied.tables[&partition]);
+            *table = applied_table;
             deferred_writes.iter().for_each(|(timestamp, writes)| self.apply_writes(partition, *timestamp, writes));
         }
     }
@@ -239,6 +255,10 @@ impl Tables {
 impl TableReader for Tables {
     fn has_detached_partitions(&self) -> bool {
         !self.deferred_writes.is_empty()
+    }
+
+    fn is_draining(&self) -> bool {
+        self.has_detached_partitions() && !self.first_detached.is_some_and(|partition| self.is_detached(partition))
     }
 
     fn is_detached(&self, partition: PartitionId) -> bool {

@@ -21,4 +21,4 @@ pub use cluster::{ClusterSource, SessionPrefetch};
 pub use explain::explain_plan;
 pub use prepared::PreparedQuery;
 pub use source::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext, WaitReport};
-pub use transaction::{MAX_TRANSACTION_BYTES, MutationResult, PreparedMutation, Transaction};
+pub use transaction::{MutationResult, PreparedMutation, Transaction};

@@ -60,6 +60,12 @@ const WITNESS_BUGS: [PlantedBug; 4] = [
     PlantedBug { name: "frontend-recovers-register", faults: &[(RollbackWithPausedFrontend, CoordinatorLeader); 3] },
 ];
 
+/// Bugs of large transactions. They need the small write buffer of the later seeds.
+const STAGING_BUGS: [PlantedBug; 2] = [
+    PlantedBug { name: "chunk-applied-early", faults: &[(Kill, Ingest)] },
+    PlantedBug { name: "unwatched-staged-keys", faults: &[(NoFault, Frontend); 3] },
+];
+
 pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
     let shorten_schedule =
         |bug: PlantedBug| PlantedBug { faults: bug.faults.get(..MAX_STEP_COUNT).unwrap_or(bug.faults), ..bug };
@@ -69,6 +75,7 @@ pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
         .chain(STREAM_BUGS)
         .chain(SHARED_STREAM_BUGS)
         .chain(WITNESS_BUGS)
+        .chain(STAGING_BUGS)
         .map(shorten_schedule)
 }
 

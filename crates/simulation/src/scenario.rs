@@ -39,6 +39,7 @@ const FLAG_CHOICES: &[(&str, &str, &[&str])] = &[
     ("compute", "rebuild-lookback", &["0s", "200ms"]),
     ("compute", "max-parked-peeks", &["16"]),
     ("frontend", "cache-bytes", &["0", "200000"]),
+    ("frontend", "write-buffer-bytes", &["64", "256", "2048"]),
     ("frontend", "session-threads", &["3"]),
 ];
 
@@ -78,6 +79,7 @@ impl Scenario {
         let has_serving_workers = schedule.iter().flatten().any(|fault| fault.target == Target::Serving);
         // The tables are too small for chunks of the default size.
         let chunked_roles: &[_] = if seed.is_multiple_of(2) { &["ingest", "compute"] } else { &[] };
+        let staging_flag = (seed > 4).then(|| ("frontend", "--write-buffer-bytes=32".into()));
         Self {
             environment: Config {
                 network_delay: build_stalls((0.3, 1)),
@@ -87,7 +89,11 @@ impl Scenario {
                 free_disk_bytes: 1 << 30,
             },
             topology: if has_serving_workers { Topology::WITH_SERVING } else { Topology::DEFAULT },
-            node_flags: chunked_roles.iter().map(|role| (*role, "--stream-chunk-bytes=16".into())).collect(),
+            node_flags: chunked_roles
+                .iter()
+                .map(|role| (*role, "--stream-chunk-bytes=16".into()))
+                .chain(staging_flag)
+                .collect(),
             exceeds_history_budget: false,
             workload: WorkloadOptions {
                 seed,

@@ -33,6 +33,7 @@ mod serving;
 mod sessions;
 mod shared_streams;
 mod sql;
+mod staged_transactions;
 mod subscribe;
 mod text_types;
 mod time;

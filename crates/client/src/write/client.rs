@@ -23,10 +23,11 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::CommitGate;
 use super::round_trips::report_round_trips;
 use super::route::{Delivery, LogRoute, Workers};
+use super::staging::{extract_content, needs_stage};
 use crate::ControlClient;
 
 /// The time from the published timestamp to the deadline of a single-log transaction.
-const SINGLE_LOG_LIFETIME_MS: u64 = 10_000;
+pub(super) const SINGLE_LOG_LIFETIME_MS: u64 = 10_000;
 /// The same for the first attempt of a cross-log transaction. It is also how long the prepare of a
 /// dead frontend delays conflicting writes.
 const CROSS_LOG_LIFETIME_MS: u64 = 2_000;
@@ -34,6 +35,8 @@ const CROSS_LOG_LIFETIME_MS: u64 = 2_000;
 const BYTES_PER_MS: usize = 5_000;
 /// The limit of that growth. Clients rely on the longest lifetime, 60 s, after a lost connection.
 const MAX_ALLOWANCE_MS: u64 = 50_000;
+/// A large transaction fails once the logs have lost its chunks this often.
+const MAX_STAGE_COUNT: usize = 8;
 
 /// The route of each log that has been written.
 pub(super) type Routes = Mutex<HashMap<LogId, Arc<LogRoute>>>;
@@ -61,6 +64,8 @@ enum AttemptError {
     CatalogChanged,
     /// The dependencies did not hold in the cut with this timestamp.
     Refused(Timestamp),
+    /// The chunks must be sent again.
+    StageLost,
     Failed(CommitError),
 }
 
@@ -97,7 +102,7 @@ impl WriteClient {
         gate: Option<Arc<CommitGate>>,
     ) -> Result<Timestamp, CommitError> {
         request.writes.retain(|writes| !writes.changes.is_empty());
-        if request.writes.is_empty() && request.dependencies.operations.is_empty() {
+        if !request.has_changes() && request.dependencies.operations.is_empty() {
             // The result of a scheduled transaction holds only at its deadline.
             return if request.is_scheduled { Err(CommitError::Conflict) } else { Ok(request.read_timestamp) };
         }
@@ -109,6 +114,7 @@ impl WriteClient {
         };
         let dependencies = std::mem::take(&mut request.dependencies);
         let metadata = self.wait_and_check_dependencies(&dependencies).await?;
+        let content = needs_stage(&request).then(|| Arc::new(extract_content(&mut request)));
         let mut parts = split_request(request, &dependencies, &metadata.catalog).map_err(CommitError::Refused)?;
         let has_ddl = !dependencies.operations.is_empty();
         if has_ddl {
@@ -117,6 +123,31 @@ impl WriteClient {
             parts.entry(last_log).or_default();
             Box::pin(self.request_missing_logs(last_log, &metadata)).await?;
         }
+        let Some(content) = content else {
+            let timestamp = self.submit_parts(parts, dependencies, options, gate, Some(memory)).await?;
+            return timestamp.ok_or_else(|| CommitError::Unknown("a log has reported the loss of no stage".into()));
+        };
+        for _ in 0..MAX_STAGE_COUNT {
+            Box::pin(self.stage_content(content.clone(), &mut parts)).await?;
+            let commit = self.submit_parts(parts.clone(), dependencies.clone(), options, gate.clone(), None);
+            if let Some(timestamp) = Box::pin(commit).await? {
+                return Ok(timestamp);
+            }
+        }
+        let message = format!("the logs have lost the chunks of the transaction {MAX_STAGE_COUNT} times");
+        Err(CommitError::Refused(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message)))
+    }
+
+    /// Commits `parts`. Returns `None` if nothing was written because a log has lost their stage.
+    async fn submit_parts(
+        &self,
+        parts: BTreeMap<LogId, CommitRequest>,
+        dependencies: CatalogDependencies,
+        options: CommitOptions,
+        gate: Option<Arc<CommitGate>>,
+        memory: Option<MemoryReservation>,
+    ) -> Result<Option<Timestamp>, CommitError> {
+        let has_ddl = !dependencies.operations.is_empty();
         let parts: Vec<Part> = parts.into_iter().map(|(log, request)| self.build_part(log, request)).collect();
         if parts.len() == 1 && !has_ddl && !options.is_scheduled {
             return self.commit_parts(&parts, &dependencies, options, gate, || false).await;
@@ -172,7 +203,7 @@ impl WriteClient {
         options @ CommitOptions { deadline, is_scheduled, .. }: CommitOptions,
         gate: Option<Arc<CommitGate>>,
         is_cancelled: impl Fn() -> bool,
-    ) -> Result<Timestamp, CommitError> {
+    ) -> Result<Option<Timestamp>, CommitError> {
         let control = &self.workers.control;
         let byte_size: usize = parts.iter().map(|part| part.request.get_byte_size()).sum();
         let allowance_ms = MAX_ALLOWANCE_MS.min((byte_size / BYTES_PER_MS) as u64);
@@ -191,7 +222,8 @@ impl WriteClient {
                 _ => self.commit_across_logs(parts, dependencies, id, options, expiry).await,
             };
             match result {
-                Ok(timestamp) => return Ok(timestamp),
+                Ok(timestamp) => return Ok(Some(timestamp)),
+                Err(AttemptError::StageLost) => return Ok(None),
                 Err(AttemptError::Failed(error)) => return Err(error),
                 Err(AttemptError::Expired) if id.deadline == deadline => {
                     return Err(CommitError::DeadlinePassed(deadline));
@@ -268,7 +300,7 @@ async fn prepare_part(
     }
 }
 
-fn build_timeout_error() -> CommitError {
+pub(super) fn build_timeout_error() -> CommitError {
     let message = format!("no cut committed the write within {OPERATION_TIMEOUT:?}");
     CommitError::Refused(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message))
 }
@@ -277,6 +309,7 @@ fn build_attempt_error(delivery: Delivery, log: LogId) -> AttemptError {
     AttemptError::Failed(match delivery {
         Delivery::Answered(WriteResponse::Aborted) => return AttemptError::Expired,
         Delivery::Answered(WriteResponse::CatalogChanged) => return AttemptError::CatalogChanged,
+        Delivery::Answered(WriteResponse::StageLost) => return AttemptError::StageLost,
         Delivery::Answered(WriteResponse::Conflict) => CommitError::Conflict,
         Delivery::Answered(WriteResponse::Refused(error)) => CommitError::Refused(error),
         Delivery::Undelivered => CommitError::Refused(

@@ -5,6 +5,7 @@ mod gate;
 mod reservation;
 mod round_trips;
 mod route;
+mod staging;
 
 pub use client::WriteClient;
 pub use gate::CommitGate;

@@ -55,7 +55,11 @@ impl UnansweredCopies {
         match response {
             WriteResponse::Forgotten if self.latest_term.is_none() => Delivery::Answered(WriteResponse::Aborted),
             WriteResponse::Forgotten => Delivery::Unknown,
-            WriteResponse::Conflict | WriteResponse::Refused(_) if self.latest_term >= Some(term) => Delivery::Unknown,
+            WriteResponse::Conflict | WriteResponse::Refused(_) | WriteResponse::StageLost
+                if self.latest_term >= Some(term) =>
+            {
+                Delivery::Unknown
+            }
             response => Delivery::Answered(response),
         }
     }

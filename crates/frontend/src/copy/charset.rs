@@ -107,6 +107,12 @@ impl Charset {
         self.mapping == whatwg::UTF_8
     }
 
+    /// Returns whether the input that starts with `bytes` is UTF-16, in which the byte 0x0A need not be a line feed.
+    pub fn is_utf16(self, bytes: &[u8]) -> bool {
+        let mapping = Encoding::for_bom(bytes).map_or(self.mapping, |(mapping, _)| mapping);
+        [mapping, self.mapping].iter().any(|mapping| [whatwg::UTF_16LE, whatwg::UTF_16BE].contains(mapping))
+    }
+
     /// Decodes `bytes`. Among the Unicode encodings, a byte order mark selects one and is removed.
     pub fn decode_text(self, bytes: &[u8]) -> Result<Cow<'_, str>, DecodeError> {
         let text = match [whatwg::UTF_8, whatwg::UTF_16LE, whatwg::UTF_16BE].contains(&self.mapping) {

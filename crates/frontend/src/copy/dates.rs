@@ -15,7 +15,7 @@ const MONTH_COUNT: u8 = 12;
 /// The order of day and month in one input.
 pub struct DateOrder<'a> {
     /// The `DATESTYLE` option, or else month-first once a date has shown that.
-    is_day_first: Option<bool>,
+    pub is_day_first: Option<bool>,
     /// The line, column and text of the first date that is valid in both orders.
     first_ambiguity: Option<(u64, &'a Column, String)>,
 }

@@ -19,6 +19,7 @@ use tidemark_repr::{
 use tidemark_runtime::pool;
 use tidemark_sql::plan::{CopyFormat, CopyOptions};
 
+use super::boundaries::{find_binary_boundary, find_text_boundary};
 use super::dates::DateOrder;
 use super::records::{Field, RecordReader};
 use super::words::parse_plain_integer;
@@ -27,6 +28,8 @@ use crate::protocol::Reader;
 
 const MIN_PART_BYTES: usize = 1 << 20;
 const MAX_PART_COUNT: usize = 4;
+/// The most input that may wait for the end of a record.
+const MAX_PENDING_BYTES: usize = 256 << 20;
 
 /// The layout of the input.
 pub struct CopyInput<'a> {
@@ -42,39 +45,122 @@ pub struct CopyInput<'a> {
     pub time_zone: TimeZone,
 }
 
-/// Decodes `bytes` to one entry per record, in input order, with a datum for each column.
-/// The diff is [`DELETE`] for a `D` record, whose non-key columns are NULL, and otherwise [`UPSERT`].
-pub fn decode_rows(input: &CopyInput<'_>, bytes: &[u8]) -> SqlResult<RowBatch> {
-    let mut decoder = Decoder::new(input, bytes.len());
-    let result = match input.options.format {
-        CopyFormat::Text | CopyFormat::Csv => decoder.decode_delimited(bytes),
-        CopyFormat::Binary => decoder.decode_binary(bytes),
-    };
-    result.map_err(|error| decoder.add_location(error))?;
-    if let Some((line_number, column, error)) = decoder.date_order.find_ambiguity() {
-        (decoder.line_number, decoder.column) = (line_number, Some(column));
-        return Err(decoder.add_location(error));
-    }
-    Ok(decoder.rows.finish())
+/// Decodes an input that arrives in blocks, which may end anywhere.
+pub struct BlockDecoder<'a> {
+    decoder: Decoder<'a>,
+    /// The input after the last complete line or binary tuple. It starts with the line feed of that line, so that its next
+    /// character is not taken for a byte order mark.
+    pending_bytes: Vec<u8>,
+    has_decoded_line: bool,
+    /// The complete lines after the last complete record.
+    pending_text: String,
+    memory: MemoryReservation,
 }
 
-/// Returns the rows of the parts of `text`, about `part_count` of them, or `None` if those are not the
-/// result of decoding it as a whole.
-pub(super) fn decode_parts(input: &CopyInput<'_>, text: &str, part_count: usize) -> Option<Vec<RowBatch>> {
+impl<'a> BlockDecoder<'a> {
+    /// Starts at the beginning of the input.
+    pub fn new(input: &'a CopyInput<'a>) -> Self {
+        Self {
+            decoder: Decoder::new(input, 0),
+            pending_bytes: Vec::new(),
+            has_decoded_line: false,
+            pending_text: String::new(),
+            memory: MemoryReservation::default(),
+        }
+    }
+
+    /// Returns one entry per record that `block` completes, in input order, with a datum for each column.
+    /// The diff is [`DELETE`] for a `D` record, whose non-key columns are NULL, and otherwise [`UPSERT`].
+    pub fn decode_block(&mut self, block: &[u8], is_last: bool) -> SqlResult<RowBatch> {
+        let pending_bytes = std::mem::take(&mut self.pending_bytes);
+        let bytes =
+            if pending_bytes.is_empty() { Cow::Borrowed(block) } else { [&pending_bytes, block].concat().into() };
+        let capacity_bytes = bytes.len() + self.pending_text.len();
+        (self.decoder.rows, self.decoder.covered_bytes) = (RowBatchBuilder::with_capacity(block.len()), capacity_bytes);
+        let result = match self.decoder.input.options.format {
+            _ if capacity_bytes - block.len() > MAX_PENDING_BYTES => {
+                let message =
+                    format!("a record, or an input in UTF-16 or without line feeds, exceeds {MAX_PENDING_BYTES} bytes");
+                Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Check for an unmatched quote."))
+            }
+            CopyFormat::Text | CopyFormat::Csv => self.decode_lines(&bytes, is_last),
+            CopyFormat::Binary => self.decode_tuples(&bytes, is_last),
+        };
+        let decoder = &mut self.decoder;
+        result.map_err(|error| decoder.add_location(error))?;
+        self.memory.resize(3 * (self.pending_bytes.len() + self.pending_text.len()))?;
+        if let Some((line_number, column, error)) = decoder.date_order.find_ambiguity().filter(|_| is_last) {
+            (decoder.line_number, decoder.column) = (line_number, Some(column));
+            return Err(decoder.add_location(error));
+        }
+        Ok(decoder.rows.finish())
+    }
+
+    fn decode_lines(&mut self, bytes: &[u8], is_last: bool) -> SqlResult<()> {
+        let (decoder, skipped_count) = (&mut self.decoder, usize::from(self.has_decoded_line));
+        let charset = resolve_encoding(decoder.input.options)?;
+        let line_feed = memchr::memrchr(b'\n', bytes).filter(|_| !charset.is_utf16(bytes));
+        if !is_last {
+            self.pending_bytes = bytes[line_feed.unwrap_or(0)..].to_vec();
+        }
+        let Some(lines) = (if is_last { Some(bytes) } else { line_feed.map(|index| &bytes[..=index]) }) else {
+            return Ok(());
+        };
+        let decoded = charset.decode_text(lines).map_err(|error| {
+            let line_count = count_lines(&self.pending_text) + error.preceding_line_count - skipped_count as u64;
+            decoder.line_number = decoder.preceding_line_count + line_count + 1;
+            error.cause
+        })?;
+        self.has_decoded_line = true;
+        let mut text = Cow::from(std::mem::take(&mut self.pending_text));
+        text += &decoded[skipped_count..];
+        if is_last {
+            return decoder.decode_delimited(&text);
+        }
+        let (records, rest) = text.split_at(find_text_boundary(&text, decoder.input.options));
+        self.pending_text = rest.to_owned();
+        if !records.is_empty() {
+            decoder.decode_delimited(records)?;
+            decoder.preceding_line_count += count_lines(records);
+        }
+        Ok(())
+    }
+
+    fn decode_tuples(&mut self, bytes: &[u8], is_last: bool) -> SqlResult<()> {
+        let end = if is_last { bytes.len() } else { find_binary_boundary(bytes, self.decoder.line_number == 1) };
+        self.pending_bytes = bytes[end..].to_vec();
+        if end > 0 || is_last { self.decoder.decode_binary(&bytes[..end]) } else { Ok(()) }
+    }
+}
+
+fn count_lines(text: &str) -> u64 {
+    memchr::memchr_iter(b'\n', text.as_bytes()).count() as u64
+}
+
+fn create_reader<'a>(text: &'a str, start: usize, is_first: bool, options: &'a CopyOptions) -> RecordReader<'a> {
+    if is_first { RecordReader::new(text, options) } else { RecordReader::new_after_line(text, start, options) }
+}
+
+/// Returns the rows and the date order of the parts of `text`, about `part_count` of them, or `None` if those are not the
+/// result of decoding it as a whole. `is_first` says whether `text` starts the input.
+pub(super) fn decode_parts(
+    input: &CopyInput<'_>,
+    text: &str,
+    is_first: bool,
+    part_count: usize,
+) -> Option<Vec<(RowBatch, Option<bool>)>> {
     let find_line_start = |position| Some(position + memchr::memchr(b'\n', &text.as_bytes()[position..])? + 1);
     let line_starts = (1..part_count).filter_map(|index| find_line_start(text.len() / part_count * index));
     let bounds: Vec<usize> = [0].into_iter().chain(line_starts).chain([text.len()]).collect();
     let decode_part = |start: usize, end: usize| {
-        let mut reader = match start {
-            0 => RecordReader::new(text, input.options),
-            _ => RecordReader::new_after_line(text, start, input.options),
-        };
+        let is_first = is_first && start == 0;
+        let mut reader = create_reader(text, start, is_first, input.options);
         let mut decoder = Decoder::new(input, end - start);
-        decoder.decode_records(&mut reader, end, start == 0 && input.options.has_header).ok()?;
+        decoder.decode_records(&mut reader, end, is_first && input.options.has_header).ok()?;
         let is_aligned = reader.get_position() == end || end == text.len();
         // A first part without rows may have left the header to the second.
         let is_valid = is_aligned && !decoder.rows.is_empty() && decoder.date_order.find_ambiguity().is_none();
-        is_valid.then(|| decoder.rows.finish())
+        is_valid.then(|| (decoder.rows.finish(), decoder.date_order.is_day_first))
     };
     let create_job = |part: &[usize]| {
         let (start, end) = (part[0], part[1]);
@@ -95,6 +181,8 @@ enum Value<'a> {
 struct Decoder<'a> {
     input: &'a CopyInput<'a>,
     line_number: u64,
+    /// The lines of the earlier blocks.
+    preceding_line_count: u64,
     /// The column being decoded.
     column: Option<&'a Column>,
     date_order: DateOrder<'a>,
@@ -112,6 +200,7 @@ impl<'a> Decoder<'a> {
         Self {
             input,
             line_number: 1,
+            preceding_line_count: 0,
             column: None,
             date_order: DateOrder::new(input.options.is_day_first),
             arena: Arena::new(),
@@ -127,20 +216,22 @@ impl<'a> Decoder<'a> {
         usize::from(self.input.key_flags.is_some())
     }
 
-    fn decode_delimited(&mut self, bytes: &[u8]) -> SqlResult<()> {
-        let options = self.input.options;
-        let text = self.decode_characters(bytes)?;
-        if options.has_header {
-            self.check_header_is_complete(&text)?;
+    fn decode_delimited(&mut self, text: &str) -> SqlResult<()> {
+        let (options, is_first) = (self.input.options, self.preceding_line_count == 0);
+        if options.has_header && is_first {
+            self.check_header_is_complete(text)?;
         }
         let part_count = MAX_PART_COUNT.min(text.len() / MIN_PART_BYTES);
         if part_count > 1
-            && let Some(parts) = decode_parts(self.input, &text, part_count)
+            && let Some(parts) = decode_parts(self.input, text, is_first, part_count)
         {
-            parts.into_iter().for_each(|part| self.rows.push_batch(&part));
+            for (rows, is_day_first) in parts {
+                self.rows.push_batch(&rows);
+                self.date_order.is_day_first = self.date_order.is_day_first.or(is_day_first);
+            }
             return Ok(());
         }
-        self.decode_records(&mut RecordReader::new(&text, options), text.len(), options.has_header)
+        self.decode_records(&mut create_reader(text, 0, is_first, options), text.len(), options.has_header && is_first)
     }
 
     /// Fails if `text` has no header, or ends inside it. A UTF-16 file without a byte order mark arrives so from psql, and
@@ -175,7 +266,7 @@ impl<'a> Decoder<'a> {
         let key_flags = self.input.key_flags.as_deref().unwrap_or_default();
         let key_indexes = Vec::from_iter((0..key_flags.len()).filter(|&index| key_flags[index]));
         while reader.get_position() < end {
-            self.line_number = reader.get_line_number();
+            self.line_number = self.preceding_line_count + reader.get_line_number();
             // A blank line cannot be a record of several fields.
             let is_skipped = leading_count + self.input.columns.len() > 1 && reader.is_at_blank_line();
             let has_record = reader.read_record(&mut fields).inspect_err(|_| {
@@ -205,13 +296,6 @@ impl<'a> Decoder<'a> {
         Ok(())
     }
 
-    fn decode_characters<'b>(&mut self, bytes: &'b [u8]) -> SqlResult<Cow<'b, str>> {
-        resolve_encoding(self.input.options)?.decode_text(bytes).map_err(|error| {
-            self.line_number += error.preceding_line_count;
-            error.cause
-        })
-    }
-
     /// Returns whether `fields`, the first record that is not blank, is the header. PostgreSQL takes even a blank
     /// first line as the header, so a later line is a row unless it consists of the column names.
     fn is_header(&self, fields: &[Field<'_>]) -> bool {
@@ -238,15 +322,18 @@ impl<'a> Decoder<'a> {
     }
 
     fn decode_binary(&mut self, bytes: &[u8]) -> SqlResult<()> {
-        let body = bytes.strip_prefix(BINARY_SIGNATURE);
-        let mut reader = Reader::new(body.ok_or_else(|| build_format_error("binary signature not recognized"))?);
         let report_truncation = |_| build_format_error("binary data ends inside a field");
-        let flags = reader.read_i32().map_err(report_truncation)?;
-        if flags >> 16 != 0 {
-            return Err(build_format_error(format!("unrecognized critical header flags {flags:#x}")));
+        let mut reader = Reader::new(bytes);
+        if self.line_number == 1 {
+            let body = bytes.strip_prefix(BINARY_SIGNATURE);
+            reader = Reader::new(body.ok_or_else(|| build_format_error("binary signature not recognized"))?);
+            let flags = reader.read_i32().map_err(report_truncation)?;
+            if flags >> 16 != 0 {
+                return Err(build_format_error(format!("unrecognized critical header flags {flags:#x}")));
+            }
+            // The header extension has the layout of a value.
+            reader.read_value().map_err(report_truncation)?;
         }
-        // The header extension has the layout of a value.
-        reader.read_value().map_err(report_truncation)?;
         let mut values = Vec::new();
         while !reader.is_empty() {
             let field_count = reader.read_count().map_err(report_truncation)?;
@@ -336,7 +423,7 @@ impl<'a> Decoder<'a> {
             let mut columns = self.input.columns.iter();
             columns.any(|column| column.name.eq_ignore_ascii_case(field.text.trim()))
         };
-        if self.rows.is_empty() && fields.iter().any(is_column_name) {
+        if self.preceding_line_count == 0 && self.rows.is_empty() && fields.iter().any(is_column_name) {
             return error.with_hint("The line looks like a header. WITH (HEADER) skips the first line.");
         }
         self.add_delimiter_hint(error, fields)

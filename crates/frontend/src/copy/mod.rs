@@ -1,5 +1,7 @@
 //! The text, CSV and binary formats of `COPY`.
 
+mod boundaries;
+mod buffer;
 mod charset;
 mod dates;
 mod decode;
@@ -9,8 +11,9 @@ mod records;
 mod tests;
 mod words;
 
+pub use buffer::InputBuffer;
 use charset::Charset;
-pub use decode::{CopyInput, decode_rows};
+pub use decode::{BlockDecoder, CopyInput};
 pub use encode::CopyEncoder;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_sql::plan::{CopyFormat, CopyOptions};

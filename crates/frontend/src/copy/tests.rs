@@ -1,5 +1,5 @@
 use proptest::prelude::*;
-use tidemark_repr::{Column, Datum, Row, ScalarType, TimeZone};
+use tidemark_repr::{Column, Datum, Row, RowBatch, ScalarType, TimeZone};
 
 use super::*;
 use crate::protocol::{Output, Reader};
@@ -21,9 +21,31 @@ fn build_input<'a>(columns: &'a [Column], options: &'a CopyOptions, is_changes: 
     }
 }
 
+fn decode_rows(input: &CopyInput<'_>, bytes: &[u8]) -> SqlResult<RowBatch> {
+    BlockDecoder::new(input).decode_block(bytes, true)
+}
+
+fn assert_same_in_blocks(input: &CopyInput<'_>, bytes: &[u8], block_bytes: usize) {
+    let mut decoder = BlockDecoder::new(input);
+    let blocks = bytes.chunks(block_bytes).map(|block| (block, false)).chain([(&[][..], true)]);
+    let batches = blocks.map(|(block, is_last)| decoder.decode_block(block, is_last)).collect::<SqlResult<Vec<_>>>();
+    match (batches.map(|batches| batches.iter().flatten().collect()), decode_rows(input, bytes)) {
+        // The encoding of a block is checked before its records, so an earlier block can have another error.
+        (Err(_), Err(expected)) if expected.state == SqlState::CHARACTER_NOT_IN_REPERTOIRE => {}
+        (Err(actual), Err(expected)) => assert_eq!(actual.message, expected.message, "{bytes:?}"),
+        (actual, expected) => assert_eq!(actual, expected, "{bytes:?} in blocks of {block_bytes} bytes"),
+    }
+}
+
+/// Also checks that the ends of blocks change nothing.
 fn decode_bytes(options: &CopyOptions, is_changes: bool, bytes: &[u8]) -> SqlResult<Vec<(Row, i64)>> {
-    let rows = decode_rows(&build_input(&build_columns(), options, is_changes), bytes)?;
-    Ok(rows.iter().map(|(row, diff)| (row.to_row(), diff)).collect())
+    let columns = build_columns();
+    let input = build_input(&columns, options, is_changes);
+    let rows = decode_rows(&input, bytes);
+    for block_bytes in [1, 3, 7].map(|byte_count| byte_count + bytes.len() / 100) {
+        assert_same_in_blocks(&input, bytes, block_bytes);
+    }
+    Ok(rows?.iter().map(|(row, diff)| (row.to_row(), diff)).collect())
 }
 
 fn build_row(id: i64, note: Option<&str>) -> Row {
@@ -56,9 +78,10 @@ fn parts_are_used_only_if_they_equal_the_whole_input() {
             let text: String = (0..4).map(|digit| LINES[sequence / 2 / LINES.len().pow(digit) % LINES.len()]).collect();
             let options = CopyOptions { delimiter: b',', has_header: sequence % 2 == 0, ..CopyOptions::new(format) };
             let input = build_input(&columns, &options, false);
-            let Some(parts) = decode::decode_parts(&input, &text, 2 + sequence % 3 / 2) else { continue };
             let expected = decode_rows(&input, text.as_bytes());
-            assert_eq!(Ok(parts.iter().flatten().collect()), expected, "{text:?} with {options:?}");
+            assert_same_in_blocks(&input, text.as_bytes(), 1 + sequence % 5);
+            let Some(parts) = decode::decode_parts(&input, &text, true, 2 + sequence % 3 / 2) else { continue };
+            assert_eq!(Ok(parts.iter().flat_map(|(rows, _)| rows).collect()), expected, "{text:?} with {options:?}");
             accepted_count += 1;
         }
     }

@@ -170,6 +170,11 @@ impl<'a> Reader<'a> {
         Self { remaining: bytes }
     }
 
+    /// Returns the number of unread bytes.
+    pub fn get_length(&self) -> usize {
+        self.remaining.len()
+    }
+
     /// Returns whether all bytes have been read.
     pub fn is_empty(&self) -> bool {
         self.remaining.is_empty()

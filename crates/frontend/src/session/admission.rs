@@ -49,8 +49,8 @@ impl Session {
 /// Returns the number of upserts and deletes of each table that `request` changes.
 pub(super) fn count_written_rows(request: &CommitRequest) -> BTreeMap<CollectionId, u64> {
     let mut row_counts = BTreeMap::new();
-    for writes in request.writes.iter().filter(|writes| !writes.changes.is_empty()) {
-        *row_counts.entry(writes.partition.collection).or_default() += writes.changes.len() as u64;
+    for (partition, change_count) in request.list_change_counts() {
+        *row_counts.entry(partition.collection).or_default() += change_count as u64;
     }
     row_counts
 }

@@ -202,7 +202,7 @@ impl Session {
             self.transaction.is_snapshot_unconfirmed = false;
             self.guard_or_confirm_plan(request.as_mut()).await?;
         }
-        let has_changes = request.as_ref().is_some_and(|request| !request.writes.is_empty())
+        let has_changes = request.as_ref().is_some_and(|request| request.has_changes())
             || ddl.as_ref().is_some_and(PendingDdl::has_changes);
         if let Some(snapshot) = snapshot.as_ref().filter(|_| has_changes && catalog_reads.has_earlier_definitions) {
             self.timeline.raise_floor(snapshot.catalog.get_change_timestamp());

@@ -60,11 +60,11 @@ impl Session {
     /// Makes the commit of an unconfirmed write depend on its plan, or waits until the oracle confirms that. Fails with
     /// 40001 if the statement must run again.
     pub(super) async fn guard_or_confirm_plan(&mut self, request: Option<&mut CommitRequest>) -> SqlResult<()> {
-        let request = request.filter(|request| request.writes.iter().any(|writes| !writes.changes.is_empty()));
+        let request = request.filter(|request| request.has_changes());
         let request = request.ok_or(CommitError::Conflict)?;
         let metadata = self.frontend.node.control.get_metadata();
         let read_partitions = request.reads.iter().map(|reads| reads.partition);
-        let partitions = request.writes.iter().map(|writes| writes.partition).chain(read_partitions);
+        let partitions = request.list_change_counts().map(|(partition, _)| partition).chain(read_partitions);
         let logs: BTreeSet<_> = partitions.map(|partition| metadata.get_log(partition)).collect();
         if logs.len() > 1 {
             // Each unrelated GRANT would otherwise cost it a round of prepares and aborts in all these logs.

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_query::{MutationResult, PreparedMutation, WaitReport};
-use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
 use tidemark_sql::plan::CopyFromPlan;
@@ -23,7 +22,7 @@ use super::prepare::Prepared;
 use super::query::{add_wait_cause, build_statement_context};
 use super::transaction::Block;
 use crate::build_limit_error;
-use crate::copy::{CopyInput, decode_rows, get_wire_format, resolve_encoding};
+use crate::copy::{BlockDecoder, CopyInput, InputBuffer, get_wire_format, resolve_encoding};
 use crate::protocol::{CommandTag, Formats, Request, RowEncoding, build_violation};
 use crate::statement::{Action, Compiled};
 
@@ -38,7 +37,7 @@ const CONFLICT_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duratio
 /// The input of `COPY FROM`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct CopyData<'a> {
-    bytes: &'a [u8],
+    input: Option<&'a InputBuffer>,
     /// Whether the plan of the start includes all DDL that was acknowledged before it.
     is_start_confirmed: bool,
 }
@@ -77,13 +76,12 @@ impl Session {
         let field_count = plan.columns.len() + usize::from(plan.is_changes);
         self.connection.output.write_copy_in_response(get_wire_format(&plan.options), field_count);
         self.connection.flush().await?;
-        let memory = MemoryReservation::default();
-        let data = self.receive_copy_data(&memory).await?;
+        let data = self.receive_copy_data().await?;
         let result = self
             .execute_write(
                 prepared,
                 &Row::EMPTY,
-                CopyData { bytes: &data, is_start_confirmed },
+                CopyData { input: Some(&data), is_start_confirmed },
                 &Formats::default(),
                 position,
             )
@@ -105,9 +103,9 @@ impl Session {
         }
     }
 
-    async fn receive_copy_data(&mut self, memory: &MemoryReservation) -> SqlResult<Vec<u8>> {
-        let max_copy_bytes = self.frontend.config.max_copy_bytes;
-        let mut data = Vec::new();
+    async fn receive_copy_data(&mut self) -> SqlResult<InputBuffer> {
+        let max_copy_bytes = self.frontend.config.max_copy_bytes.unwrap_or(usize::MAX);
+        let mut data = InputBuffer::default();
         loop {
             let frame = match self.connection.take_buffered_frame()? {
                 Some(frame) => frame,
@@ -118,15 +116,11 @@ impl Session {
                 }
             };
             match frame.decode()? {
-                Request::CopyData(chunk) if data.len() + chunk.len() > max_copy_bytes => {
+                Request::CopyData(chunk) if data.get_byte_count() + chunk.len() > max_copy_bytes => {
                     let error = build_limit_error("the input of COPY", "max_copy_bytes", max_copy_bytes);
                     return Err(error.with_hint("Split the input over several transactions."));
                 }
-                Request::CopyData(chunk) => {
-                    // The decoded rows will take about as much again.
-                    memory.grow_to(2 * (data.len() + chunk.len()))?;
-                    data.extend_from_slice(chunk);
-                }
+                Request::CopyData(chunk) => data.append_bytes(chunk)?,
                 Request::CopyDone => return Ok(data),
                 Request::CopyFail(reason) => {
                     return Err(SqlError::new(SqlState::QUERY_CANCELED, format!("COPY from stdin failed: {reason}")));
@@ -264,10 +258,12 @@ impl Session {
             }
             (Action::CopyFrom(plan), Some(work)) => {
                 let (initial, time_zone) = (get_copy_plan(&prepared.compiled)?, self.settings.bind_context.time_zone);
-                let (plan, rows) = self
-                    .connection
-                    .run_interruptibly(|| select_plan_and_decode(initial, plan, copy_data, time_zone))??;
-                let outcome = self.connection.wait_for(work.copy_rows(&plan, &rows, &context, source)).await;
+                let buffer = copy_data.input.ok_or_else(|| SqlError::internal("COPY FROM has no input"))?;
+                let select_plan = || select_copy_plan(initial, plan, buffer, copy_data.is_start_confirmed, time_zone);
+                let plan = self.connection.run_interruptibly(select_plan)??;
+                let input = describe_copy_input(&plan, time_zone);
+                let loading = Box::pin(work.copy_rows(&plan, decode_blocks(&input, buffer), &context, source));
+                let outcome = self.connection.wait_for(loading).await;
                 outcome.map(|result| result.map(|row_count| MutationResult { row_count, returning: Vec::new() }))
             }
             _ => return Err(SqlError::internal("a write was compiled to another statement")),
@@ -284,30 +280,31 @@ fn get_copy_plan(compiled: &Compiled) -> SqlResult<&CopyFromPlan> {
     }
 }
 
-/// Returns the plan that loads `data` into the table of `latest`, with the rows. `initial` is the plan of the start.
+/// Returns the plan that loads `buffer` into the table of `latest`. `initial` is the plan of the start.
 ///
 /// The fields are those of `initial`, and an added column takes its default. After an unconfirmed start, DDL between the
 /// two plans can also precede the `COPY`. Then `latest` applies wherever no value can land in a wrong column.
-fn select_plan_and_decode(
+fn select_copy_plan(
     initial: &CopyFromPlan,
     latest: &CopyFromPlan,
-    data: CopyData<'_>,
+    buffer: &InputBuffer,
+    is_start_confirmed: bool,
     time_zone: TimeZone,
-) -> SqlResult<(CopyFromPlan, RowBatch)> {
-    let decode = |plan: CopyFromPlan| decode_copy_data(&plan, data.bytes, time_zone).map(|rows| (plan, rows));
+) -> SqlResult<CopyFromPlan> {
     if initial.table.id == latest.table.id {
-        let result = decode(CopyFromPlan { table: latest.table.clone(), ..initial.clone() });
+        let plan = CopyFromPlan { table: latest.table.clone(), ..initial.clone() };
         // The number of fields fits only one of the two plans.
-        let may_fit_latest = !data.is_start_confirmed && initial.columns != latest.columns;
-        return match result {
-            Err(error) if may_fit_latest && error.state == SqlState::BAD_COPY_FILE_FORMAT => decode(latest.clone()),
-            result => result,
-        };
+        let may_fit_latest = !is_start_confirmed
+            && initial.columns != latest.columns
+            && decode_blocks(&describe_copy_input(&plan, time_zone), buffer)
+                .find_map(Result::err)
+                .is_some_and(|error| error.state == SqlState::BAD_COPY_FILE_FORMAT);
+        return Ok(if may_fit_latest { latest.clone() } else { plan });
     }
-    if !data.is_start_confirmed && list_field_names(initial).eq(list_field_names(latest)) {
-        return decode(latest.clone());
+    if !is_start_confirmed && list_field_names(initial).eq(list_field_names(latest)) {
+        return Ok(latest.clone());
     }
-    let state = if data.is_start_confirmed { SqlState::UNDEFINED_TABLE } else { SqlState::SERIALIZATION_FAILURE };
+    let state = if is_start_confirmed { SqlState::UNDEFINED_TABLE } else { SqlState::SERIALIZATION_FAILURE };
     Err(SqlError::new(state, format!("table {} was dropped or hidden by another one during COPY", initial.table.name)))
 }
 
@@ -315,14 +312,21 @@ fn list_field_names(plan: &CopyFromPlan) -> impl Iterator<Item = &str> {
     plan.columns.iter().map(|&index| plan.table.get_columns()[index].name.as_str())
 }
 
-fn decode_copy_data(plan: &CopyFromPlan, copy_data: &[u8], time_zone: TimeZone) -> SqlResult<RowBatch> {
+fn decode_blocks<'a>(
+    input: &'a CopyInput<'a>,
+    buffer: &'a InputBuffer,
+) -> impl ExactSizeIterator<Item = SqlResult<RowBatch>> + Send {
+    let mut decoder = BlockDecoder::new(input);
+    buffer.read_blocks().map(move |block| block.and_then(|(bytes, is_last)| decoder.decode_block(&bytes, is_last)))
+}
+
+fn describe_copy_input(plan: &CopyFromPlan, time_zone: TimeZone) -> CopyInput<'_> {
     let (columns, key_columns) = (plan.table.get_columns(), plan.table.get_key_columns());
-    let input = CopyInput {
+    CopyInput {
         table_name: &plan.table.name.item,
         columns: plan.columns.iter().map(|&index| &columns[index]).collect(),
         key_flags: plan.is_changes.then(|| plan.columns.iter().map(|index| key_columns.contains(index)).collect()),
         options: &plan.options,
         time_zone,
-    };
-    decode_rows(&input, copy_data)
+    }
 }

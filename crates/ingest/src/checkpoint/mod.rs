@@ -1,6 +1,6 @@
 //! The checkpoint file: a replica's state after one cut, with each table's history that is in no file.
 //!
-//! The file is the format version followed by length-prefixed frames: the header, each
+//! The file is the format version followed by length-prefixed frames: the header, the chunks of its stages if it has any, each
 //! table's rows, and each table's since and history, in partition order. The consensus layer adds the
 //! checksum and the deployment identifier.
 
@@ -18,7 +18,7 @@ use tidemark_store::{Change, Partition, Scan, Selection};
 use tidemark_timeline::{Compaction, HoldKind};
 
 use self::stored::{HistoryHeader, StoredChanges, StoredHeader, StoredRows, TableHeader};
-use crate::protocol::LogState;
+use crate::protocol::{LogState, StoredChunk};
 use crate::tables::{Table, Tables};
 
 /// Everything in a checkpoint but the tables.
@@ -59,6 +59,9 @@ impl PinnedCheckpoint {
         writer.output.write_all(&(Format::CURRENT as u32).to_le_bytes())?;
         let CheckpointHeader { metadata_version, ref state } = self.header;
         writer.write_frame(&StoredHeader { metadata_version, state: state.into() })?;
+        if state.stages.list_stages().next().is_some() {
+            writer.write_list(StoredChunk::list_chunks(state))?;
+        }
         // All rows precede all history, because a pin slows compaction until its scan ends.
         let (mut stores, mut archive_holds) = (Vec::new(), Vec::new());
         for (partition, Table { store, key_columns, last_write, .. }, scan) in self.tables {
@@ -150,6 +153,10 @@ impl<Input: Read> CheckpointReader<Input> {
     /// Loads the tables.
     pub fn load_tables(mut self) -> anyhow::Result<(CheckpointHeader, Tables)> {
         let upper = self.header.state.get_upper();
+        let has_stages = self.header.state.stages.list_stages().next().is_some();
+        while has_stages && let Some(chunk) = self.frames.read_frame::<Option<StoredChunk>>()? {
+            chunk.restore_chunk(&mut self.header.state);
+        }
         let mut tables = Tables::default();
         while let Some(header) = self.frames.read_frame::<Option<TableHeader>>()? {
             let TableHeader { partition, key_columns, last_write } = header;

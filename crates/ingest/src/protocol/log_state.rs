@@ -8,11 +8,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
-use tidemark_protocol::write::PartitionWrites;
+use tidemark_protocol::write::{PartitionWrites, StageStep};
 use tidemark_repr::{LogPosition, PartitionId, Timestamp, planted};
 use tidemark_timeline::{LostCuts, TransactionId, get_cut_upper};
 
-use super::record::{Record, RecordKind};
+use super::record::{Record, RecordKind, is_staging};
+use super::stages::Stages;
 
 /// How long after its deadline the commit timestamp of a transaction is kept for retries.
 const OUTCOME_RETENTION_MS: u64 = 10_000;
@@ -55,6 +56,8 @@ pub struct LogState {
     pub(super) prepared: BTreeMap<TransactionId, Record>,
     /// The commit timestamps of recent transactions, in deadline order.
     pub(super) committed: BTreeMap<TransactionId, Timestamp>,
+    /// The chunks of large transactions.
+    pub stages: Stages,
 }
 
 impl LogState {
@@ -118,10 +121,15 @@ impl LogState {
         if head.is_some() {
             (self.position, self.named_at) = (head, Some(timestamp));
         }
+        // This comes first, because a replay omits the cuts that do not name the log.
+        self.stages.expire_stages(timestamp);
         for record in records {
             let is_live = timestamp <= record.id.deadline;
             match record.kind {
                 _ if self.committed.contains_key(&record.id) => {}
+                RecordKind::Commit if is_live && is_staging(record.stage) => {
+                    self.commit_record(record, &mut effects)?
+                }
                 // `min_catalog_version` never decreases, so later copies of the record are aborted too.
                 RecordKind::Commit
                     if is_live
@@ -130,7 +138,7 @@ impl LogState {
                 {
                     effects.outcomes.push((record.id, Outcome::CatalogChanged));
                 }
-                RecordKind::Commit if is_live => self.commit_record(record, &mut effects),
+                RecordKind::Commit if is_live => self.commit_record(record, &mut effects)?,
                 RecordKind::Prepare(_) if is_live => drop(self.prepared.insert(record.id, record)),
                 _ => {
                     self.prepared.remove(&record.id);
@@ -142,7 +150,7 @@ impl LogState {
             let record = self.prepared.remove(&id).with_context(|| {
                 format!("the cut at {timestamp} commits {id:?}, which is not prepared in this log; {MISMATCH_REMEDY}")
             })?;
-            self.commit_record(record, &mut effects);
+            self.commit_record(record, &mut effects)?;
         }
         self.expire_transactions(&mut effects);
         Ok(effects)
@@ -168,13 +176,32 @@ impl LogState {
         }
     }
 
-    fn commit_record(&mut self, record: Record, effects: &mut CutEffects) {
-        let Record { id, writes, .. } = record;
+    fn commit_record(&mut self, record: Record, effects: &mut CutEffects) -> anyhow::Result<()> {
+        let Record { id, mut writes, stage, .. } = record;
+        match stage {
+            Some((stage, StageStep::Commit(chunk_count))) => {
+                ensure!(
+                    self.stages.is_complete(stage, chunk_count, self.timestamp),
+                    "the cut at {} commits {id:?} without its {chunk_count} chunks; {MISMATCH_REMEDY}",
+                    self.timestamp
+                );
+                writes = self.stages.take_writes(stage);
+            }
+            Some((stage, step)) => {
+                self.stages.renew_lease(stage, Stages::compute_lease_end(id.deadline));
+                if let StageStep::Append(index) = step {
+                    let applied = if planted::is_active("chunk-applied-early") { writes.clone() } else { Vec::new() };
+                    self.stages.insert_chunk(stage, index, std::mem::replace(&mut writes, applied));
+                }
+            }
+            None => {}
+        }
         self.committed.insert(id, self.timestamp);
         effects.outcomes.push((id, Outcome::Committed(self.timestamp)));
         for writes in writes {
             effects.writes.entry(writes.partition).or_default().push(writes);
         }
+        Ok(())
     }
 
     fn expire_transactions(&mut self, effects: &mut CutEffects) {

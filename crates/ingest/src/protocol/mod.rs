@@ -27,6 +27,8 @@ mod reservations;
 mod sequencer;
 #[cfg(test)]
 mod simulation;
+mod staged_keys;
+mod stages;
 mod stored;
 #[cfg(test)]
 mod tests;
@@ -37,5 +39,5 @@ pub use fragment::{BatchDecoder, encode_batch};
 pub use log_state::{LogState, Outcome};
 pub use record::Record;
 pub use sequencer::{AdmissionLimits, Sequencer, is_bulk_write};
-pub use stored::{StoredLogState, StoredPartition};
+pub use stored::{StoredChunk, StoredLogState, StoredPartition};
 pub use validation::TableReader;

@@ -55,6 +55,8 @@ pub struct PendingIndex {
     partitions: HashMap<PartitionId, PendingPartition>,
     /// The partitions in which each transaction has an entry.
     transactions: HashMap<TransactionId, Vec<PartitionId>>,
+    /// The pending writes that stand for a stage.
+    placeholders: Vec<(TransactionId, PartitionId)>,
 }
 
 impl PendingIndex {
@@ -73,6 +75,7 @@ impl PendingIndex {
             let pending = self.partitions.entry(writes.partition).or_default();
             pending.unindexed_writes.entry(id).or_default().push(writes.clone());
             touched.push(writes.partition);
+            self.placeholders.extend(writes.is_placeholder().then_some((id, writes.partition)));
         }
         self.transactions.insert(id, touched);
     }
@@ -82,8 +85,15 @@ impl PendingIndex {
         self.transactions.contains_key(&id)
     }
 
+    /// Returns whether a transaction other than `id` is about to commit a stage to a partition of `reads`.
+    pub fn has_staged_write(&self, id: TransactionId, reads: &[PartitionReads]) -> bool {
+        let mut others = self.placeholders.iter().filter(|(writer, _)| *writer != id);
+        others.any(|(_, partition)| reads.iter().any(|reads| reads.partition == *partition))
+    }
+
     /// Forgets `id`.
     pub fn remove_transaction(&mut self, id: TransactionId) {
+        self.placeholders.retain(|(writer, _)| *writer != id);
         for partition in self.transactions.remove(&id).unwrap_or_default() {
             let Some(pending) = self.partitions.get_mut(&partition) else {
                 continue;

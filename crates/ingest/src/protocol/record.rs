@@ -1,6 +1,6 @@
 //! The records of a log.
 
-use tidemark_protocol::write::{PartitionReads, PartitionWrites, Submission, SubmissionKind};
+use tidemark_protocol::write::{PartitionReads, PartitionWrites, StageId, StageStep, Submission, SubmissionKind};
 use tidemark_repr::{Key, PartitionId, Timestamp};
 use tidemark_timeline::TransactionId;
 
@@ -17,6 +17,8 @@ pub struct Record {
     pub catalog_version: u64,
     /// The last cut that had named the log when the leader appended the record. Only the first record of a batch has it.
     pub observed_cut: Option<Timestamp>,
+    /// What the record does to a stage.
+    pub stage: Option<(StageId, StageStep)>,
 }
 
 /// The kinds of [`Record`].
@@ -50,19 +52,24 @@ impl StoredReads {
     }
 }
 
+/// Returns whether a request with `stage` only builds up that stage.
+pub fn is_staging(stage: Option<(StageId, StageStep)>) -> bool {
+    matches!(stage, Some((_, StageStep::Append(_) | StageStep::Renew)))
+}
+
 impl Record {
     /// Builds the record that aborts the prepare `id`.
     pub fn new_abort(id: TransactionId) -> Self {
-        Self { id, kind: RecordKind::Abort, writes: Vec::new(), catalog_version: 0, observed_cut: None }
+        Self { id, kind: RecordKind::Abort, writes: Vec::new(), catalog_version: 0, observed_cut: None, stage: None }
     }
 
     /// Builds the record of a submission that passed validation.
     pub fn from_submission(submission: &Submission) -> Self {
+        let request = &submission.request;
         let store_reads = |reads: &PartitionReads| StoredReads {
             partition: reads.partition,
-            keys: (!reads.is_whole && reads.filters.is_empty()).then(|| reads.keys.clone()),
+            keys: (!reads.is_whole && reads.filters.is_empty() && request.stage.is_none()).then(|| reads.keys.clone()),
         };
-        let request = &submission.request;
         let kind = match submission.kind {
             SubmissionKind::Commit => RecordKind::Commit,
             SubmissionKind::Reserve => unreachable!("a reservation is never appended"),
@@ -74,7 +81,13 @@ impl Record {
             writes: request.writes.clone(),
             catalog_version: request.catalog_version,
             observed_cut: None,
+            stage: request.stage,
         }
+    }
+
+    /// Returns the writes that the commit of the record applies, or their placeholders. A chunk has none.
+    pub fn get_effective_writes(&self) -> &[PartitionWrites] {
+        if is_staging(self.stage) { &[] } else { &self.writes }
     }
 
     /// Returns the size of the written rows.

@@ -14,14 +14,18 @@
 use std::collections::VecDeque;
 
 use smallvec::{SmallVec, smallvec};
-use tidemark_protocol::write::{PartitionWrites, ReservationId, Submission, SubmissionKind, WriteResponse};
+use tidemark_protocol::write::{
+    PartitionReads, PartitionWrites, ReservationId, StageId, StageStep, Submission, SubmissionKind, WriteResponse,
+};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::{LogPosition, SqlError, SqlState, planted};
 use tidemark_timeline::TransactionId;
 
 use super::pending::PendingIndex;
-use super::record::{RecordKind, StoredReads};
+use super::record::{RecordKind, StoredReads, is_staging};
 use super::reservations::Reservations;
+use super::staged_keys::StagedKeys;
+use super::stages::Stages;
 use super::validation::has_applied_conflict;
 use super::{LogState, Outcome, Record, TableReader};
 
@@ -68,6 +72,8 @@ struct Transaction<Responder> {
     is_prepare: bool,
     /// Its priority.
     reservation: Option<ReservationId>,
+    /// The stage that it commits.
+    stage: Option<StageId>,
     byte_size: usize,
     responders: SmallVec<[Responder; 1]>,
 }
@@ -92,6 +98,7 @@ pub struct Sequencer<Responder> {
     limits: AdmissionLimits,
     transactions: HashMap<TransactionId, Transaction<Responder>>,
     pending: PendingIndex,
+    staged_keys: StagedKeys,
     reservations: Reservations<Responder>,
     /// Queued submissions that have not been examined since the last cut or abort.
     ready: VecDeque<Submission>,
@@ -119,6 +126,7 @@ impl<Responder> Sequencer<Responder> {
             limits,
             transactions: HashMap::default(),
             pending: PendingIndex::default(),
+            staged_keys: StagedKeys::default(),
             reservations: Reservations::new(),
             ready: VecDeque::new(),
             blocked: Vec::new(),
@@ -141,11 +149,12 @@ impl<Responder> Sequencer<Responder> {
             RecordKind::Prepare(reads) => (reads.iter().map(StoredReads::to_reads).collect(), true),
             RecordKind::Abort => return self.finish_transaction(record.id, &WriteResponse::Aborted),
         };
-        self.pending.insert_transaction(record.id, &reads, &record.writes);
+        self.pending.insert_transaction(record.id, &reads, record.get_effective_writes());
         let transaction = Transaction {
             phase: if is_prepare { Phase::Prepared(last_position) } else { Phase::Appended },
             is_prepare,
             reservation: None,
+            stage: None,
             byte_size: 0,
             responders: SmallVec::new(),
         };
@@ -173,6 +182,7 @@ impl<Responder> Sequencer<Responder> {
             phase: Phase::Queued,
             is_prepare: submission.kind != SubmissionKind::Commit,
             reservation: submission.request.reservation,
+            stage: submission.request.stage.filter(|stage| !is_staging(Some(*stage))).map(|(id, _)| id),
             byte_size: submission.request.get_byte_size() + TRANSACTION_OVERHEAD_BYTES,
             responders: smallvec![responder],
         };
@@ -220,6 +230,7 @@ impl<Responder> Sequencer<Responder> {
     /// Validates queued submissions and returns the records of the next batch, if any.
     pub fn take_batch(&mut self, state: &LogState, tables: &impl TableReader) -> Vec<Record> {
         self.reservations.expire_and_confirm(state.get_timestamp(), &mut self.pending, tables, &mut self.responses);
+        self.staged_keys.expire_stages(state.get_timestamp());
         let mut records: Vec<_> = self.aborts.drain(..).map(Record::new_abort).collect();
         let mut batch_bytes = 0;
         while self.appended_bytes < self.limits.uncut_bytes
@@ -258,6 +269,11 @@ impl<Responder> Sequencer<Responder> {
         if self.must_wait_for_bulk_write(submission, tables) {
             return Verdict::Wait;
         }
+        if let Some((stage, StageStep::Commit(chunk_count))) = request.stage
+            && !state.stages.is_complete(stage, chunk_count, submission.id.deadline)
+        {
+            return Verdict::Reject(WriteResponse::StageLost);
+        }
         if planted::is_active("skipped-validation") {
             return Verdict::Append;
         }
@@ -265,10 +281,11 @@ impl<Responder> Sequencer<Responder> {
             // Writes that the transaction has seen still look pending.
             return Verdict::Wait;
         }
-        if !self.pending.has_transaction(submission.id)
-            && self.reservations.delay_request(request, state.get_timestamp(), tables)
+        let may_be_delayed = !self.pending.has_transaction(submission.id) && !is_staging(request.stage);
+        if self.pending.has_staged_write(submission.id, &request.reads)
+            || (may_be_delayed && self.reservations.delay_request(request, state.get_timestamp(), tables))
         {
-            // Its prepares in other logs would block the holder. The client aborts them, and retries with a new identifier.
+            // Its prepares in other logs could deadlock. The client aborts them, and retries with a new identifier.
             return if submission.kind == SubmissionKind::Commit {
                 Verdict::Wait
             } else {
@@ -286,7 +303,10 @@ impl<Responder> Sequencer<Responder> {
         if is_stale {
             return Verdict::Reject(WriteResponse::Conflict);
         }
-        let mut writes = request.writes.iter();
+        if let Some(response) = self.validate_staged_keys(submission, tables) {
+            return Verdict::Reject(response);
+        }
+        let mut writes = request.writes.iter().filter(|_| !is_staging(request.stage));
         if !writes.any(|writes| self.pending.has_conflicting_read(writes, tables, |_| true)) {
             Verdict::Append
         } else if self.may_wait_for_readers(submission, tables) {
@@ -296,6 +316,23 @@ impl<Responder> Sequencer<Responder> {
         } else {
             Verdict::Reject(WriteResponse::Conflict)
         }
+    }
+
+    /// Returns the rejection of `submission`, if it commits a stage whose read keys may have changed.
+    fn validate_staged_keys(&mut self, submission: &Submission, tables: &impl TableReader) -> Option<WriteResponse> {
+        let request = &submission.request;
+        let Some((stage, StageStep::Commit(chunk_count))) = request.stage else { return None };
+        if self.staged_keys.is_indexed(stage, chunk_count) {
+            let has_conflict = self.staged_keys.has_conflict(stage) && !planted::is_active("unwatched-staged-keys");
+            return has_conflict.then_some(WriteResponse::Conflict);
+        }
+        // An earlier leader has validated some chunks, so any change to their partitions counts.
+        let may_have_changed = request.reads.iter().any(|reads| {
+            let reads = widen_reads(reads);
+            has_applied_conflict(&reads, request.read_timestamp, tables)
+                || self.pending.has_conflicting_write(&reads, tables)
+        });
+        may_have_changed.then_some(WriteResponse::StageLost)
     }
 
     /// Returns whether `submission` can wait for the prepares that have read its rows, without a risk of deadlock.
@@ -309,23 +346,42 @@ impl<Responder> Sequencer<Responder> {
         !submission.request.writes.iter().any(|writes| self.pending.has_conflicting_read(writes, tables, has_priority))
     }
 
-    /// A detached partition cannot be validated. Writes wait too, because a replica applies one bulk write at a time and
-    /// defers few writes. The wait ends without any other transaction.
+    /// A detached partition cannot be validated. Writes wait too, because a replica
+    /// defers few of them. The wait ends without any other transaction.
     fn must_wait_for_bulk_write(&self, submission: &Submission, tables: &impl TableReader) -> bool {
         let request = &submission.request;
+        let writes = if is_staging(request.stage) { &[][..] } else { &request.writes };
+        let is_bulk =
+            || writes.iter().any(PartitionWrites::is_placeholder) || is_bulk_write(writes, self.limits.uncut_bytes);
         tables.has_detached_partitions()
             && (request.reads.iter().any(|reads| tables.is_detached(reads.partition))
-                || request.writes.iter().any(|writes| tables.is_detached(writes.partition))
-                || is_bulk_write(&request.writes, self.limits.uncut_bytes))
+                || writes.iter().any(|writes| tables.is_detached(writes.partition))
+                || (tables.is_draining() && is_bulk()))
     }
 
     fn register_submission(&mut self, submission: &Submission) {
-        let request = &submission.request;
+        let (id, request) = (submission.id, &submission.request);
         let protected_reads = match submission.kind {
             SubmissionKind::Commit | SubmissionKind::Reserve => &[][..],
             SubmissionKind::Prepare { .. } => &request.reads,
         };
-        self.pending.insert_transaction(submission.id, protected_reads, &request.writes);
+        match request.stage {
+            None => {
+                self.staged_keys.record_writes(&request.writes);
+                self.pending.insert_transaction(id, protected_reads, &request.writes);
+            }
+            Some((stage, StageStep::Commit(chunk_count))) => {
+                self.staged_keys.record_stage_commit(stage, chunk_count, &request.writes);
+                let protected_reads = Vec::from_iter(protected_reads.iter().map(widen_reads));
+                self.pending.insert_transaction(id, &protected_reads, &request.writes);
+            }
+            Some((stage, step)) => {
+                if let StageStep::Append(index) = step {
+                    self.staged_keys.record_chunk(stage, index, request);
+                }
+                self.staged_keys.renew_lease(stage, Stages::compute_lease_end(id.deadline));
+            }
+        }
     }
 
     /// Records that the batch with the transactions `ids` is committed at `position`.
@@ -415,11 +471,19 @@ impl<Responder> Sequencer<Responder> {
     fn finish_transaction(&mut self, id: TransactionId, response: &WriteResponse) {
         if let Some(transaction) = self.transactions.remove(&id) {
             self.pending.remove_transaction(id);
+            // After `Aborted`, the client commits the same stage under another identifier.
+            if let Some(stage) = transaction.stage.filter(|_| *response != WriteResponse::Aborted) {
+                self.staged_keys.remove_stage(stage);
+            }
             self.release_bytes(transaction.phase, transaction.byte_size);
             let responders = transaction.responders.into_iter();
             self.responses.extend(responders.map(|responder| (responder, response.clone())));
         }
     }
+}
+
+fn widen_reads(reads: &PartitionReads) -> PartitionReads {
+    PartitionReads { is_whole: true, ..PartitionReads::new(reads.partition) }
 }
 
 fn to_response(outcome: Outcome) -> WriteResponse {

@@ -3,13 +3,14 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_consensus::disk::{Stored, StoredPosition, is_zero};
-use tidemark_protocol::write::PartitionWrites;
+use tidemark_protocol::write::{PartitionWrites, StageStep};
 use tidemark_repr::shared_bytes::deserialize_shared;
 use tidemark_repr::{CollectionId, Key, PartitionId, RowBatch};
 use tidemark_timeline::TransactionId;
 
 use super::LogState;
 use super::record::{Record, RecordKind, StoredReads};
+use super::stages::Stages;
 
 /// The deadline and the nonce of a [`TransactionId`], in both formats.
 #[derive(Serialize, Deserialize)]
@@ -32,6 +33,45 @@ pub struct StoredRecord {
     observed_cut: Option<u64>,
     #[serde(rename = "v", default, skip_serializing_if = "is_zero")]
     catalog_version: u64,
+    #[serde(rename = "s", default, skip_serializing_if = "Option::is_none")]
+    stage: Option<(u128, StoredStageStep)>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredStageStep {
+    #[serde(rename = "a")]
+    Append(u32),
+    #[serde(rename = "r")]
+    Renew,
+    #[serde(rename = "c")]
+    Commit(u32),
+}
+
+/// One chunk of a stage. A checkpoint has each in a frame of its own.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoredChunk {
+    stage: u128,
+    index: u32,
+    writes: Vec<StoredWrites>,
+}
+
+impl StoredChunk {
+    /// Lists the chunks of `state`, which [`StoredLogState`] omits.
+    pub fn list_chunks(state: &LogState) -> impl Iterator<Item = Self> {
+        state.stages.list_stages().flat_map(|(id, stage)| {
+            stage.chunks.iter().map(move |(&index, writes)| Self {
+                stage: id,
+                index,
+                writes: writes.iter().cloned().map(Into::into).collect(),
+            })
+        })
+    }
+
+    /// Adds the chunk to `state`.
+    pub fn restore_chunk(self, state: &mut LogState) {
+        state.stages.insert_chunk(self.stage, self.index, self.writes.into_iter().map(Into::into).collect());
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +128,22 @@ pub struct StoredLogState {
     committed: Vec<(StoredTransactionId, u64)>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     named_at: Option<u64>,
+    /// The identifier and the end of the lease of each stage.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    stages: Vec<(u128, u64)>,
+}
+
+impl From<PartitionWrites> for StoredWrites {
+    fn from(PartitionWrites { partition, key_columns, changes, kept_columns }: PartitionWrites) -> Self {
+        Self { partition: partition.into(), key_columns, changes: changes.into(), kept_columns }
+    }
+}
+
+impl From<StoredWrites> for PartitionWrites {
+    fn from(StoredWrites { partition, key_columns, changes, kept_columns }: StoredWrites) -> Self {
+        let changes = RowBatch::from_parts((changes.0, changes.1));
+        Self { partition: partition.into(), key_columns, changes, kept_columns }
+    }
 }
 
 impl From<TransactionId> for StoredTransactionId {
@@ -115,13 +171,12 @@ impl From<StoredPartition> for PartitionId {
 }
 
 impl From<&Record> for StoredRecord {
-    fn from(Record { id, kind, writes, catalog_version, observed_cut }: &Record) -> Self {
+    fn from(Record { id, kind, writes, catalog_version, observed_cut, stage }: &Record) -> Self {
         let store_reads = |StoredReads { partition, keys }| StoredReadSet { partition: partition.into(), keys };
-        let store_writes = |PartitionWrites { partition, key_columns, changes, kept_columns }| StoredWrites {
-            partition: partition.into(),
-            key_columns,
-            changes: changes.into(),
-            kept_columns,
+        let store_step = |step| match step {
+            StageStep::Append(index) => StoredStageStep::Append(index),
+            StageStep::Renew => StoredStageStep::Renew,
+            StageStep::Commit(chunk_count) => StoredStageStep::Commit(chunk_count),
         };
         let kind = match kind {
             RecordKind::Commit => StoredKind::Commit,
@@ -131,21 +186,21 @@ impl From<&Record> for StoredRecord {
         Self {
             id: (*id).into(),
             kind,
-            writes: writes.iter().cloned().map(store_writes).collect(),
+            writes: writes.iter().cloned().map(Into::into).collect(),
             observed_cut: *observed_cut,
             catalog_version: *catalog_version,
+            stage: stage.map(|(id, step)| (id, store_step(step))),
         }
     }
 }
 
 impl From<StoredRecord> for Record {
-    fn from(StoredRecord { id, kind, writes, catalog_version, observed_cut }: StoredRecord) -> Self {
+    fn from(StoredRecord { id, kind, writes, catalog_version, observed_cut, stage }: StoredRecord) -> Self {
         let load_reads = |StoredReadSet { partition, keys }| StoredReads { partition: partition.into(), keys };
-        let load_writes = |StoredWrites { partition, key_columns, changes, kept_columns }| PartitionWrites {
-            partition: partition.into(),
-            key_columns,
-            changes: RowBatch::from_parts((changes.0, changes.1)),
-            kept_columns,
+        let load_step = |step| match step {
+            StoredStageStep::Append(index) => StageStep::Append(index),
+            StoredStageStep::Renew => StageStep::Renew,
+            StoredStageStep::Commit(chunk_count) => StageStep::Commit(chunk_count),
         };
         let kind = match kind {
             StoredKind::Commit => RecordKind::Commit,
@@ -155,16 +210,18 @@ impl From<StoredRecord> for Record {
         Self {
             id: id.into(),
             kind,
-            writes: writes.into_iter().map(load_writes).collect(),
+            writes: writes.into_iter().map(Into::into).collect(),
             catalog_version,
             observed_cut,
+            stage: stage.map(|(id, step)| (id, load_step(step))),
         }
     }
 }
 
 impl From<&LogState> for StoredLogState {
-    fn from(LogState { position, timestamp, prepared, committed, named_at }: &LogState) -> Self {
+    fn from(LogState { position, timestamp, prepared, committed, named_at, stages }: &LogState) -> Self {
         Self {
+            stages: stages.list_stages().map(|(id, stage)| (id, stage.lease_end)).collect(),
             named_at: *named_at,
             position: position.map(Into::into),
             timestamp: *timestamp,
@@ -175,8 +232,13 @@ impl From<&LogState> for StoredLogState {
 }
 
 impl From<StoredLogState> for LogState {
-    fn from(StoredLogState { position, timestamp, prepared, committed, named_at }: StoredLogState) -> Self {
+    fn from(
+        StoredLogState { position, timestamp, prepared, committed, named_at, stages: leases }: StoredLogState,
+    ) -> Self {
+        let mut stages = Stages::default();
+        leases.into_iter().for_each(|(id, lease_end)| stages.renew_lease(id, lease_end));
         Self {
+            stages,
             named_at,
             position: position.map(Into::into),
             timestamp,
@@ -218,6 +280,7 @@ impl Stored for StoredRecord {
             writes: writes.into_iter().map(convert_writes).collect(),
             observed_cut: None,
             catalog_version: 0,
+            stage: None,
         }
     }
 }
@@ -232,6 +295,15 @@ impl Stored for StoredLogState {
 
     fn from_format_1((position, timestamp, prepared, committed): Self::Format1) -> Self {
         let prepared = prepared.into_iter().map(|(_, record)| Stored::from_format_1(record)).collect();
-        Self { position, timestamp, prepared, committed, named_at: None }
+        Self { position, timestamp, prepared, committed, named_at: None, stages: Vec::new() }
+    }
+}
+
+/// Format 1 has no stages.
+impl Stored for StoredChunk {
+    type Format1 = Self;
+
+    fn from_format_1(chunk: Self) -> Self {
+        chunk
     }
 }

@@ -12,6 +12,9 @@ pub trait TableReader {
     /// Returns whether a bulk write is being applied.
     fn has_detached_partitions(&self) -> bool;
 
+    /// Returns whether a further bulk write must wait until no partition is detached.
+    fn is_draining(&self) -> bool;
+
     /// Returns whether `partition` is behind the last applied cut because of a bulk write. It must not be read then.
     fn is_detached(&self, partition: PartitionId) -> bool;
 
@@ -98,6 +101,7 @@ impl ProtectedReads {
     /// Returns whether `writes`, whose keys are `keys`, may change the read set.
     pub fn is_changed_by(&self, writes: &PartitionWrites, keys: &[Key], tables: &impl TableReader) -> bool {
         self.is_whole
+            || writes.is_placeholder()
             || keys.iter().any(|key| self.keys.contains(key))
             || has_filter_conflict(&self.filters, writes, tables)
     }

@@ -304,7 +304,7 @@ fn append_batch(
 }
 
 fn list_written_tables(records: &[Record]) -> Vec<CollectionId> {
-    let writes = records.iter().flat_map(|record| &record.writes);
+    let writes = records.iter().flat_map(Record::get_effective_writes);
     let mut tables: Vec<_> = writes.map(|writes| writes.partition.collection).collect();
     tables.sort_unstable();
     tables.dedup();

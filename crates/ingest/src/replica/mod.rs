@@ -166,6 +166,7 @@ struct Replica {
     /// False while earlier cuts are replayed.
     is_at_latest_cut: bool,
     applied_changes: metrics::Counter,
+    staged_bytes: metrics::Gauge,
     apply_seconds: metrics::Histogram,
 }
 
@@ -181,6 +182,7 @@ impl Replica {
             created_at,
             is_at_latest_cut: false,
             applied_changes: metrics::counter!("tidemark_log_applied_changes_total", &labels),
+            staged_bytes: metrics::gauge!("tidemark_log_staged_bytes", &labels),
             apply_seconds: metrics::histogram!("tidemark_log_cut_apply_seconds", &labels),
             context,
         }
@@ -284,6 +286,7 @@ impl Replica {
         self.tables.advance_upper(self.state.get_upper(), is_latest);
         self.leadership.record_cut(&effects.outcomes);
         self.context.applied_timestamp.store(timestamp, Ordering::Relaxed);
+        self.staged_bytes.set(self.state.stages.get_byte_size() as f64);
         if let Some(cut) = cut {
             self.applied_changes.increment(change_count);
             self.apply_seconds.record(start.elapsed());

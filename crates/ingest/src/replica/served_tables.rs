@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tidemark_catalog::Catalog;
 use tidemark_dataplane::HostedPartition;
 use tidemark_repr::{PartitionId, Timestamp};
@@ -22,8 +24,8 @@ const REPLAY_COMPACTION_BYTES: usize = 4 << 20;
 pub(super) struct ServedTables {
     context: Arc<ReplicaContext>,
     tables: Tables,
-    /// The job that has the detached partitions of `tables`.
-    bulk_write: Option<Task<AppliedBulkWrite>>,
+    /// The jobs that have the detached partitions of `tables`.
+    bulk_writes: FuturesUnordered<Task<AppliedBulkWrite>>,
     registrations: BTreeMap<PartitionId, HostedPartition>,
     /// The catalog that `registrations` follows; `None` while the tables are not served.
     catalog: Option<Arc<Catalog>>,
@@ -41,7 +43,7 @@ impl ServedTables {
         Self {
             context,
             tables: Tables::default(),
-            bulk_write: None,
+            bulk_writes: FuturesUnordered::new(),
             registrations: BTreeMap::new(),
             catalog: None,
             has_future_tables: false,
@@ -73,7 +75,7 @@ impl ServedTables {
     pub fn replace_tables(&mut self, tables: Tables) {
         self.registrations.clear();
         self.catalog = None;
-        self.bulk_write = None;
+        self.bulk_writes.clear();
         self.replayed_bytes = tables.iter().map(|(partition, _)| tables.get_history_bytes(partition)).sum();
         self.tables = tables;
     }
@@ -95,7 +97,7 @@ impl ServedTables {
     /// Applies the `writes` of the cut at `timestamp`. The local metadata covers that cut, so a table
     /// that it lacks has been dropped.
     ///
-    /// A bulk write only starts here. A follower that meets one during another, or has deferred as much, is slower than its
+    /// A bulk write only starts here. A follower that cannot start one, or has deferred as much, is slower than its
     /// leader. It then applies everything before the next cut, which bounds its memory and lets it take checkpoints.
     pub async fn apply_writes(&mut self, timestamp: Timestamp, mut writes: CutWrites) {
         if writes.is_empty() {
@@ -106,22 +108,23 @@ impl ServedTables {
         let skipped =
             writes.extract_if(.., |partition, _| metadata.get_log(*partition).is_none()).flat_map(|(_, writes)| writes);
         self.dropped_bytes += skipped.map(|writes| writes.changes.get_byte_size() as u64).sum::<u64>();
-        if self.bulk_write.is_none() {
-            // Registering a partition may advance it, so only a registered one is detached.
-            let is_bulk = |partition: &_, writes: &mut Vec<_>| {
-                self.registrations.contains_key(partition) && is_bulk_write(&*writes, uncut_bytes)
-            };
-            let bulk_writes: CutWrites = writes.extract_if(.., is_bulk).collect();
-            if !bulk_writes.is_empty() {
-                metrics::counter!("tidemark_log_bulk_writes_total").increment(1);
-                let bulk_write = self.tables.detach_partitions(timestamp, bulk_writes);
-                self.bulk_write = Some(pool::spawn_job(Priority::Foreground, || bulk_write.apply_writes()));
+        let is_blocked = |(partition, writes): (&PartitionId, &Vec<_>)| {
+            (self.tables.is_draining() || self.tables.is_detached(*partition)) && is_bulk_write(writes, uncut_bytes)
+        };
+        if writes.iter().any(is_blocked) || is_bulk_write(self.tables.list_deferred_writes(), uncut_bytes) {
+            while let Some(applied) = self.bulk_writes.next().await {
+                self.tables.attach_partitions(applied);
             }
-        } else if writes.values().any(|writes| is_bulk_write(writes, uncut_bytes))
-            || is_bulk_write(self.tables.list_deferred_writes(), uncut_bytes)
-        {
-            let applied = self.wait_for_bulk_write().await;
-            self.tables.attach_partitions(applied);
+        }
+        // Registering a partition may advance it, so only a registered one is detached.
+        let is_bulk = |partition: &_, writes: &mut Vec<_>| {
+            self.registrations.contains_key(partition) && is_bulk_write(&*writes, uncut_bytes)
+        };
+        let bulk_writes: CutWrites = writes.extract_if(.., is_bulk).collect();
+        if !bulk_writes.is_empty() {
+            metrics::counter!("tidemark_log_bulk_writes_total").increment(1);
+            let bulk_write = self.tables.detach_partitions(timestamp, bulk_writes);
+            self.bulk_writes.push(pool::spawn_job(Priority::Foreground, || bulk_write.apply_writes()));
         }
         for (&partition, writes) in &writes {
             let previous_bytes = (!self.is_served()).then(|| self.tables.get_history_bytes(partition));
@@ -134,10 +137,10 @@ impl ServedTables {
 
     /// Waits until a bulk write is complete. Cancel safe.
     pub async fn wait_for_bulk_write(&mut self) -> AppliedBulkWrite {
-        let Some(job) = &mut self.bulk_write else { return std::future::pending().await };
-        let applied = job.await;
-        self.bulk_write = None;
-        applied
+        match self.bulk_writes.next().await {
+            Some(applied) => applied,
+            None => std::future::pending().await,
+        }
     }
 
     /// Brings the partitions of `applied` to the upper of the others.

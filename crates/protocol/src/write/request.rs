@@ -5,6 +5,8 @@ use tidemark_catalog::CatalogDependencies;
 use tidemark_expr::Mfp;
 use tidemark_repr::{Diff, Key, PartitionId, RowBatch, SqlError, SqlState, Timestamp};
 
+use super::{SpilledKeys, SpilledWrites};
+
 /// The diff that marks an entry of [`PartitionWrites::changes`] as an upsert. Its row has all columns.
 pub const UPSERT: Diff = 1;
 
@@ -36,10 +38,45 @@ pub struct CommitRequest {
     pub reads: Vec<PartitionReads>,
     /// The changes. Elements of the same partition apply in order.
     pub writes: Vec<PartitionWrites>,
+    /// Further keys of `reads`, which has an element for each of their partitions. They reach the logs in chunks.
+    #[serde(skip)]
+    pub spilled_keys: Vec<SpilledKeys>,
+    /// The changes that precede `writes`. They reach the logs in chunks.
+    #[serde(skip)]
+    pub spilled_writes: Vec<SpilledWrites>,
+    /// What the request does to a stage. The client sets it.
+    pub stage: Option<(StageId, StageStep)>,
+}
+
+/// A random number that identifies the chunks of one large transaction.
+pub type StageId = u128;
+
+/// One step of a large transaction in one log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StageStep {
+    /// Validates the read keys, and keeps the writes as the chunk with this index without applying them.
+    Append(u32),
+    /// Only extends the lease of the stage, as each `Append` does.
+    Renew,
+    /// Commits the chunks, whose number this is. `reads` has an element for each partition of their keys, and `writes` a
+    /// [placeholder](PartitionWrites::is_placeholder) for each partition of their changes.
+    Commit(u32),
 }
 
 impl CommitRequest {
-    /// Returns the approximate size of the written rows and the read keys.
+    /// Lists the partition and the number of changes of all writes, the spilled ones included.
+    pub fn list_change_counts(&self) -> impl Iterator<Item = (PartitionId, usize)> {
+        let spilled = self.spilled_writes.iter().map(|writes| (writes.header.partition, writes.change_count));
+        let buffered = self.writes.iter().map(|writes| (writes.partition, writes.changes.len()));
+        spilled.chain(buffered).filter(|(_, change_count)| *change_count > 0)
+    }
+
+    /// Returns whether the request changes any row.
+    pub fn has_changes(&self) -> bool {
+        self.list_change_counts().next().is_some()
+    }
+
+    /// Returns the approximate size of the written rows and the read keys that are in memory.
     pub fn get_byte_size(&self) -> usize {
         let keys = self.reads.iter().flat_map(|reads| &reads.keys);
         let changes = self.writes.iter().map(|writes| &writes.changes);
@@ -90,6 +127,13 @@ pub struct PartitionWrites {
     pub changes: RowBatch,
     /// The columns, ascending, that an upsert of an existing row leaves unchanged. None is part of the key.
     pub kept_columns: Vec<usize>,
+}
+
+impl PartitionWrites {
+    /// Returns whether this stands for the changes in a stage, which may concern any row of the partition.
+    pub fn is_placeholder(&self) -> bool {
+        self.changes.is_empty()
+    }
 }
 
 /// Why a commit returned no timestamp.

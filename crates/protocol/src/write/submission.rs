@@ -8,7 +8,7 @@ use tidemark_timeline::TransactionId;
 
 use super::CommitRequest;
 
-/// The most bytes of rows and keys that one transaction may send to one log.
+/// The most bytes of rows and keys in one submission.
 pub const MAX_SUBMISSION_BYTES: usize = 250 << 20;
 
 /// What a log is asked to do with its part of a transaction.
@@ -98,4 +98,6 @@ pub enum WriteResponse {
     Forgotten,
     /// The cuts through this timestamp have decided all earlier writes to the reserved reads.
     Reserved(Timestamp),
+    /// This copy was not appended, because its stage has expired or must be validated again.
+    StageLost,
 }

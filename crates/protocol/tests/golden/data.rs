@@ -141,6 +141,7 @@ fn write_messages_keep_their_bytes() {
         reservation: Some(tidemark_protocol::write::ReservationId { created_at: 4, nonce: 5 }),
         reads,
         writes,
+        stage: Some((6, tidemark_protocol::write::StageStep::Commit(7))),
         ..CommitRequest::default()
     });
     let build_submission = |kind| Submission { id: TRANSACTION, kind, request: request.clone() };
@@ -156,6 +157,7 @@ fn write_messages_keep_their_bytes() {
         WriteResponse::Committed(2),
         WriteResponse::Prepared(POSITION),
         WriteResponse::Conflict,
+        WriteResponse::StageLost,
         WriteResponse::Refused(build_error()),
         WriteResponse::NotLeader,
         WriteResponse::Interrupted,

@@ -1,7 +1,8 @@
 //! The uncommitted writes of a transaction.
 //!
 //! The buffer is a log in the format that a commit sends. An index by key is built only when the
-//! transaction reads a table that it wrote, so a feed's blind writes never pay for one.
+//! transaction reads a table that it wrote, so a feed's blind writes never pay for one. The log moves to a file whenever it exceeds
+//! `--write-buffer-bytes`; an index stays in memory.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -9,27 +10,15 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidemark_catalog::Item;
 use tidemark_client::concatenate_batches;
 use tidemark_protocol::peek::Peek;
-use tidemark_protocol::write::{DELETE, PartitionWrites};
+use tidemark_protocol::write::{DELETE, PartitionWrites, SpillFile, SpilledWrites, get_write_buffer_bytes};
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{
-    CollectionId, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, SqlError, SqlResult, SqlState,
-};
+use tidemark_repr::{CollectionId, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, SqlResult};
 use tidemark_store::Selection;
 
 use super::own_index::OwnIndex;
 
-/// The largest size of the encoded writes of one transaction.
-pub const MAX_TRANSACTION_BYTES: usize = 200 << 20;
-
-/// Fails if writes of `byte_size` bytes exceed the limit of a transaction.
-#[inline]
-pub(super) fn check_write_size(byte_size: usize) -> SqlResult<()> {
-    if byte_size <= MAX_TRANSACTION_BYTES {
-        return Ok(());
-    }
-    let message = format!("the writes of the transaction exceed the limit of {MAX_TRANSACTION_BYTES} bytes");
-    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Split it into several transactions."))
-}
+/// The memory of an indexed row, in addition to its bytes.
+const INDEX_ENTRY_BYTES: usize = 96;
 
 /// The latest own version of each written key. `None` is a deleted row.
 type TableIndex = HashMap<Key, Option<Row>>;
@@ -41,12 +30,26 @@ struct KeyIndex {
     rows: TableIndex,
     /// An index for each list of columns by which the transaction has read the table.
     secondary_indexes: HashMap<Vec<usize>, OwnIndex>,
+    /// The estimated size of the rows whose log entries are spilled. The reservation of the log covers the others.
+    spilled_bytes: usize,
+    memory: MemoryReservation,
+}
+
+impl KeyIndex {
+    fn reserve_rows(&mut self, writes: &SpilledWrites) -> SqlResult<()> {
+        let byte_size = self.spilled_bytes + writes.get_byte_size() + INDEX_ENTRY_BYTES * writes.change_count;
+        self.memory.grow_to(byte_size).map(|()| self.spilled_bytes = byte_size)
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct WriteBuffer {
-    /// One entry per statement and partition, in statement order.
+    /// The oldest entries of the log. It has one entry per statement and partition, in statement order.
+    spilled: Vec<SpilledWrites>,
+    file: SpillFile,
+    /// The other entries.
     log: Vec<PartitionWrites>,
+    /// The size of `log`.
     byte_size: usize,
     memory: MemoryReservation,
     pub(super) written_tables: Vec<CollectionId>,
@@ -55,46 +58,76 @@ pub(crate) struct WriteBuffer {
 
 impl WriteBuffer {
     pub(super) fn is_empty(&self) -> bool {
-        self.log.is_empty()
+        self.get_length() == 0
     }
 
     pub(super) fn get_length(&self) -> usize {
-        self.log.len()
+        self.spilled.len() + self.log.len()
     }
 
     pub(crate) fn has_table(&self, table: CollectionId) -> bool {
         self.written_tables.contains(&table)
     }
 
-    /// Appends the writes of one statement, or none of them if they exceed the size limit.
+    /// Appends `writes`, or none of them after an error.
     pub(super) fn append_writes(&mut self, writes: Vec<PartitionWrites>) -> SqlResult<()> {
+        if self.byte_size > get_write_buffer_bytes() {
+            self.spill_log()?;
+        }
         let byte_size = self.byte_size + writes.iter().map(|writes| writes.changes.get_byte_size()).sum::<usize>();
-        check_write_size(byte_size)?;
-        self.memory.grow_to(byte_size)?;
-        writes.into_iter().for_each(|writes| self.push_entry(writes));
+        self.memory.grow_to(byte_size + size_of_val(&self.spilled[..]))?;
+        writes.iter().for_each(|writes| self.record_table(writes.partition.collection));
+        self.byte_size = byte_size;
+        self.log.extend(writes);
         Ok(())
     }
 
-    fn push_entry(&mut self, writes: PartitionWrites) {
-        if !self.has_table(writes.partition.collection) {
-            self.written_tables.push(writes.partition.collection);
+    fn record_table(&mut self, table: CollectionId) {
+        if !self.has_table(table) {
+            self.written_tables.push(table);
         }
-        self.byte_size += writes.changes.get_byte_size();
-        self.log.push(writes);
+    }
+
+    fn spill_log(&mut self) -> SqlResult<()> {
+        let spilled = self.log.iter().map(|writes| self.file.append_writes(writes.clone()));
+        let spilled = spilled.collect::<SqlResult<Vec<_>>>()?;
+        for (entry_index, writes) in (self.spilled.len()..).zip(&spilled) {
+            let index = self.index.get_mut().get_mut(&writes.header.partition.collection);
+            index.filter(|index| entry_index < index.length).map_or(Ok(()), |index| index.reserve_rows(writes))?;
+        }
+        self.spilled.extend(spilled);
+        (self.log, self.byte_size) = (Vec::new(), 0);
+        Ok(())
+    }
+
+    /// Removes the entries after the first `length`, which no read has seen, so that reads do not index them.
+    pub(super) fn detach_entries(&mut self, length: usize) -> SqlResult<Vec<SpilledWrites>> {
+        self.spill_log().map(|()| self.spilled.split_off(length))
+    }
+
+    /// Appends the results of [`Self::detach_entries`], which must be the last change.
+    pub(super) fn attach_entries(&mut self, entries: Vec<SpilledWrites>) {
+        assert!(self.log.is_empty() || entries.is_empty(), "writes follow the detached entries");
+        self.spilled.extend(entries);
     }
 
     /// Discards all but the first `length` log entries.
     pub(super) fn truncate(&mut self, length: usize) {
-        if length < self.log.len() {
-            let Self { log, memory, .. } = std::mem::take(self);
-            log.into_iter().take(length).for_each(|writes| self.push_entry(writes));
-            memory.resize(self.byte_size).ok();
-            self.memory = memory;
+        if length >= self.get_length() {
+            return;
         }
+        self.log.truncate(length.saturating_sub(self.spilled.len()));
+        self.spilled.truncate(length);
+        self.index.get_mut().clear();
+        let entries = self.spilled.iter().map(|writes| &writes.header).chain(&self.log);
+        self.written_tables = Vec::from_iter(BTreeSet::from_iter(entries.map(|writes| writes.partition.collection)));
+        self.byte_size = self.log.iter().map(|writes| writes.changes.get_byte_size()).sum();
+        self.memory.resize(self.byte_size).ok();
     }
 
-    /// Returns the writes of each partition, in statement order.
-    pub(super) fn into_partition_writes(mut self) -> Vec<PartitionWrites> {
+    /// Returns the spilled writes and the later ones, both by partition and then in statement order.
+    pub(super) fn into_partition_writes(mut self) -> (Vec<SpilledWrites>, Vec<PartitionWrites>) {
+        self.spilled.sort_by_key(|writes| writes.header.partition);
         self.log.sort_by_key(|writes| writes.partition);
         let runs = self
             .log
@@ -103,26 +136,50 @@ impl WriteBuffer {
             changes: concatenate_batches(run.iter().map(|writes| writes.changes.clone())),
             ..run[0].clone()
         };
-        runs.map(merge).collect()
+        (self.spilled, runs.map(merge).collect())
+    }
+
+    fn list_spilled_entries(&self, table: CollectionId, start: usize) -> impl Iterator<Item = (usize, &SpilledWrites)> {
+        let entries = (start..).zip(self.spilled.get(start..).unwrap_or_default());
+        entries.filter(move |(_, writes)| writes.header.partition.collection == table)
+    }
+
+    fn list_buffered_entries(&self, table: CollectionId, start: usize) -> impl Iterator<Item = &PartitionWrites> {
+        let entries = self.log[start.saturating_sub(self.spilled.len())..].iter();
+        entries.filter(move |writes| writes.partition.collection == table)
     }
 
     /// Returns the changes to `table` that keep columns whose values the index does not have yet.
-    pub(super) fn list_unresolved_changes(&self, table: CollectionId) -> Vec<RowBatch> {
-        if !self.has_table(table) {
-            return Vec::new();
-        }
+    pub(super) fn list_unresolved_changes(&self, table: CollectionId) -> SqlResult<Vec<RowBatch>> {
         let indexed_length = self.index.lock().get(&table).map_or(0, |index| index.length);
-        let entries = self.log[indexed_length..].iter();
-        let unresolved =
-            entries.filter(|writes| writes.partition.collection == table && !writes.kept_columns.is_empty());
-        unresolved.map(|writes| writes.changes.clone()).collect()
+        let spilled = self.list_spilled_entries(table, indexed_length).map(|(_, writes)| writes);
+        let spilled = Vec::from_iter(spilled.filter(|writes| !writes.header.kept_columns.is_empty()));
+        let _memory = MemoryReservation::reserve_bytes(spilled.iter().map(|writes| writes.get_byte_size()).sum())?;
+        let buffered =
+            self.list_buffered_entries(table, indexed_length).filter(|writes| !writes.kept_columns.is_empty());
+        let spilled = spilled.into_iter().map(|writes| Ok(writes.read_writes()?.changes));
+        spilled.chain(buffered.map(|writes| Ok(writes.changes.clone()))).collect()
     }
 
-    /// Indexes the unresolved changes to `item`. `stored` has the committed rows of their upserted keys.
-    pub(super) fn resolve_changes(&self, item: &Item, stored: &[RowBatch]) {
+    /// Indexes all changes to `item`. `stored` has the committed rows of the keys that the unresolved ones upsert.
+    pub(super) fn resolve_changes(&self, item: &Item, stored: &[RowBatch]) -> SqlResult<()> {
         let rows =
             stored.iter().flatten().map(|(row, _)| (Key::from_columns(row, item.get_key_columns()), row.to_row()));
-        drop(self.extend_index(item.id, Some(&rows.collect())));
+        let stored_rows = rows.collect();
+        let mut indexes = self.index.lock();
+        let index = indexes.entry(item.id).or_default();
+        for (entry_index, spilled) in self.list_spilled_entries(item.id, index.length) {
+            index.reserve_rows(spilled).map_err(|error| {
+                error.with_hint(
+                    "Commit a large write before the next statement that reads its table or inserts into it.",
+                )
+            })?;
+            index_writes(&mut index.rows, &spilled.read_writes()?, Some(&stored_rows), &mut index.secondary_indexes);
+            index.length = entry_index + 1;
+        }
+        drop(indexes);
+        drop(self.extend_index(item.id, Some(&stored_rows)));
+        Ok(())
     }
 
     fn lock_index(&self, table: CollectionId) -> MappedMutexGuard<'_, TableIndex> {
@@ -136,11 +193,13 @@ impl WriteBuffer {
     ) -> MappedMutexGuard<'_, KeyIndex> {
         MutexGuard::map(self.index.lock(), |indexes| {
             let index = indexes.entry(table).or_default();
-            let KeyIndex { length, rows, secondary_indexes } = index;
-            for writes in self.log[*length..].iter().filter(|writes| writes.partition.collection == table) {
+            let KeyIndex { length, rows, secondary_indexes, .. } = index;
+            let has_spilled_entries = self.list_spilled_entries(table, *length).next().is_some();
+            assert!(!has_spilled_entries, "`resolve_kept_columns` precedes each use of own rows");
+            for writes in self.list_buffered_entries(table, *length) {
                 index_writes(rows, writes, stored_rows, secondary_indexes);
             }
-            *length = self.log.len();
+            *length = self.get_length();
             index
         })
     }

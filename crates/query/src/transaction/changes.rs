@@ -87,21 +87,23 @@ impl Transaction {
         Ok(writer.into_partition_writes())
     }
 
-    /// Reads the rows whose columns the transaction's blind upserts of `item` keep. It must precede each use of the
-    /// transaction's own rows of `item`.
+    /// Reads the rows whose columns the transaction's blind upserts of `item` keep, and its spilled writes. It must precede
+    /// each use of the transaction's own rows of `item`.
     pub(crate) async fn resolve_kept_columns(
         &self,
         item: &Item,
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<()> {
-        let batches = self.writes.list_unresolved_changes(item.id);
+        if !self.writes.has_table(item.id) {
+            return Ok(());
+        }
+        let (batches, mut stored_rows) = (self.writes.list_unresolved_changes(item.id)?, Vec::new());
         if !batches.is_empty() {
             let (peeks, _) = self.record_key_peeks(item, &list_upserts(&batches), context)?;
-            let stored_rows = Box::pin(self.fetch_committed_rows(peeks, context, source)).await?;
-            self.writes.resolve_changes(item, &stored_rows);
+            stored_rows = Box::pin(self.fetch_committed_rows(peeks, context, source)).await?;
         }
-        Ok(())
+        self.writes.resolve_changes(item, &stored_rows)
     }
 }
 

@@ -2,43 +2,103 @@
 
 use std::borrow::Cow;
 
-use tidemark_catalog::Table;
+use tidemark_catalog::{Item, Table};
 use tidemark_expr::ScalarExpr;
+use tidemark_protocol::write::{SpillFile, SpilledWrites};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::work::{charge_rows, charge_work, estimate_row_work};
 use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlResult};
 use tidemark_sql::plan::{CopyFromPlan, OnConflict};
 
 use super::Transaction;
+use super::duplicate_keys::DuplicateFinder;
 use super::mutation::WRITE_COST_FACTOR;
-use super::table_writer::{generate_hidden_key, get_table};
+use super::table_writer::{TableWriter, generate_hidden_key, get_table};
 use crate::{ReadSource, StatementContext};
 
+/// An insert of several batches, each of which leaves memory before the next is checked.
+pub(super) struct BulkInsert {
+    file: SpillFile,
+    writes: Vec<SpilledWrites>,
+    keys: DuplicateFinder,
+}
+
+impl BulkInsert {
+    pub(super) fn new() -> Self {
+        Self { file: SpillFile::default(), writes: Vec::new(), keys: DuplicateFinder::new() }
+    }
+}
+
 impl Transaction {
-    /// Buffers the rows of a `COPY` and returns their number. On an error it has no effect.
+    /// Buffers the rows of a `COPY` and returns their number. After an error, the caller must roll the statement back.
     ///
-    /// Each of `rows` has one datum for each of the plan's columns. Without `CHANGES` the rows are inserted.
+    /// Each row of `batches` has one datum for each of the plan's columns. Without `CHANGES` the rows are inserted.
     /// With it, the diff of each is `UPSERT` or `DELETE`, and they are applied in order.
     pub async fn copy_rows(
         &mut self,
         plan: &CopyFromPlan,
-        rows: &RowBatch,
+        batches: impl ExactSizeIterator<Item = SqlResult<RowBatch>>,
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<u64> {
         self.check_writable("COPY FROM")?;
         self.resolve_clock_reads(context, source).await?;
         self.reads.lock().target_tables.insert(plan.table.id);
-        if !plan.is_changes {
+        let (mut bulk_insert, mut row_count) = ((batches.len() > 1).then(BulkInsert::new), 0);
+        for rows in batches {
+            let rows = rows?;
+            row_count += rows.len() as u64;
+            if plan.is_changes {
+                let writes = self.build_change_writes(plan, &rows, context, source).await?;
+                self.writes.append_writes(writes)?;
+                continue;
+            }
             let mut completer = RowCompleter::new(get_table(&plan.table)?, &plan.columns, context);
-            let completed = completer.complete_rows(rows)?;
+            let completed = completer.complete_rows(&rows)?;
             let completed: Vec<&RowRef> = completed.iter().map(|(row, _)| row).collect();
-            let result = self.insert_rows(&plan.table, &completed, &OnConflict::Fail, &[], context, source).await?;
-            return Ok(result.row_count);
+            match &mut bulk_insert {
+                Some(insert) => {
+                    Box::pin(self.extend_bulk_insert(insert, &plan.table, &completed, context, source)).await?
+                }
+                None => drop(self.insert_rows(&plan.table, &completed, &OnConflict::Fail, &[], context, source).await?),
+            }
         }
-        let writes = self.build_change_writes(plan, rows, context, source).await?;
-        self.writes.append_writes(writes)?;
-        Ok(rows.len() as u64)
+        bulk_insert.map_or(Ok(()), |insert| self.finish_bulk_insert(insert, &plan.table, context))?;
+        Ok(row_count)
+    }
+
+    /// Checks `rows` against the table and the earlier statements, and spills them.
+    pub(super) async fn extend_bulk_insert(
+        &mut self,
+        insert: &mut BulkInsert,
+        item: &Item,
+        rows: &[&RowRef],
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<()> {
+        let length = self.writes.get_length();
+        self.insert_rows(item, rows, &OnConflict::Fail, &[], context, source).await?;
+        insert.writes.extend(self.writes.detach_entries(length)?);
+        if get_table(item)?.hidden_key.is_none() {
+            insert.keys.add_rows(rows, item.get_key_columns(), &mut insert.file)?;
+        }
+        self.reads.get_mut().spill_keys(item.id, &mut insert.file)
+    }
+
+    /// Checks the batches of `insert` against each other, and buffers them.
+    pub(super) fn finish_bulk_insert(
+        &mut self,
+        insert: BulkInsert,
+        item: &Item,
+        context: &StatementContext<'_>,
+    ) -> SqlResult<()> {
+        if let Some(values) = insert.keys.find_duplicate()? {
+            let mut datums = vec![Datum::Null; item.get_columns().len()];
+            item.get_key_columns().iter().zip(values.iter()).for_each(|(column, value)| datums[*column] = value);
+            return Err(TableWriter::new(item, context)?.report_duplicate(&datums));
+        }
+        self.writes.attach_entries(insert.writes);
+        Ok(())
     }
 }
 

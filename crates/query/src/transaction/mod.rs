@@ -10,6 +10,7 @@ mod changes;
 mod clock_reads;
 mod copy;
 mod ddl;
+mod duplicate_keys;
 mod mutation;
 mod own_index;
 mod read_set;
@@ -24,7 +25,6 @@ use tidemark_protocol::peek::Peek;
 use tidemark_protocol::write::{CommitRequest, PartitionReads, ReservationId};
 use tidemark_repr::{Datum, Row, RowBatch, RowRef, SqlError, SqlResult, SqlState, Timestamp, planted};
 
-pub use self::buffer::MAX_TRANSACTION_BYTES;
 use self::buffer::WriteBuffer;
 use self::clock_reads::ClockReads;
 pub use self::mutation::{MutationResult, PreparedMutation};
@@ -264,13 +264,16 @@ impl Transaction {
             return None;
         }
         let deadline = self.get_deadline();
-        let (read_set, mut writes) = (self.reads.into_inner(), self.writes.into_partition_writes());
-        let used_relations = writes.iter().map(|writes| writes.partition.collection).chain(read_set.list_relations());
+        let (mut read_set, (mut spilled_writes, mut writes)) =
+            (self.reads.into_inner(), self.writes.into_partition_writes());
+        let all_writes = spilled_writes.iter().map(|writes| &writes.header).chain(&writes);
+        let used_relations = all_writes.map(|writes| writes.partition.collection).chain(read_set.list_relations());
         let mut relations: Vec<_> = used_relations.filter(|id| catalog.get_item(*id).is_some()).collect();
         relations.sort_unstable();
         relations.dedup();
         writes.retain(|writes| final_catalog.get_item(writes.partition.collection).is_some());
-        if writes.is_empty() && relations.is_empty() && deadline.is_none() {
+        spilled_writes.retain(|writes| final_catalog.get_item(writes.header.partition.collection).is_some());
+        if writes.is_empty() && spilled_writes.is_empty() && relations.is_empty() && deadline.is_none() {
             return None;
         }
         let mut column_counts = Vec::from_iter(catalog.list_column_counts(read_set.list_tables()));
@@ -281,7 +284,9 @@ impl Transaction {
             .map(|(table, column_count)| CatalogCondition::ColumnCount { table, column_count });
         let conditions = relations.into_iter().map(CatalogCondition::ItemExists).chain(column_counts).collect();
         let dependencies = CatalogDependencies { conditions, ..CatalogDependencies::default() };
+        let mut spilled_keys = std::mem::take(&mut read_set.spilled_keys);
         let (read_timestamp, reads) = read_set.into_partition_reads(catalog);
+        spilled_keys.retain(|keys| reads.iter().any(|reads| reads.partition == keys.partition && !reads.is_whole));
         Some(CommitRequest {
             read_timestamp,
             deadline,
@@ -291,6 +296,9 @@ impl Transaction {
             reservation: self.reservation,
             reads,
             writes,
+            spilled_keys,
+            spilled_writes,
+            stage: None,
         })
     }
 

@@ -6,16 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_catalog::{Catalog, Item};
 use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_protocol::peek::Peek;
-use tidemark_protocol::write::PartitionReads;
+use tidemark_protocol::write::{PartitionReads, SpillFile, SpilledKeys};
 use tidemark_repr::hash::HashSet;
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{CollectionId, PartitionId, Timestamp};
+use tidemark_repr::{CollectionId, Key, PartitionId, SqlResult, Timestamp};
 use tidemark_store::Selection;
 
 use crate::hidden_rows::ReadScope;
 
-/// Beyond this much memory, a further read counts as one of its whole partition. It is about ten million integer keys,
-/// and with the largest writes it still fits one frame.
+/// Beyond this much memory, a further read counts as one of its whole partition. It is about ten million integer keys.
 const MAX_READ_SET_BYTES: usize = 256 << 20;
 
 #[derive(Default)]
@@ -23,6 +22,8 @@ pub(super) struct ReadSet {
     /// The oldest timestamp of a read.
     timestamp: Option<Timestamp>,
     tables: BTreeMap<PartitionId, PartitionReads>,
+    /// Further keys of the partitions in `tables`.
+    pub(super) spilled_keys: Vec<SpilledKeys>,
     /// The filters in `tables`.
     known_filters: HashSet<(PartitionId, Mfp)>,
     byte_size: usize,
@@ -67,7 +68,7 @@ impl ReadSet {
             match &peek.selection {
                 _ if reads.is_whole => {}
                 Selection::Keys { columns, keys } if scope != ReadScope::Filter && **columns == *table.key_columns => {
-                    self.byte_size += keys.iter().map(|key| size_of_val(key) + key.get_heap_size()).sum::<usize>();
+                    self.byte_size += measure_keys(keys);
                     reads.keys.extend_from_slice(keys)
                 }
                 _ => match &*filter {
@@ -86,6 +87,16 @@ impl ReadSet {
                 mark_whole(reads);
             }
         }
+    }
+
+    /// Moves the keys that were looked up in `table` to `file`.
+    pub(super) fn spill_keys(&mut self, table: CollectionId, file: &mut SpillFile) -> SqlResult<()> {
+        let partitions = self.tables.values_mut();
+        for reads in partitions.filter(|reads| reads.partition.collection == table && !reads.keys.is_empty()) {
+            self.spilled_keys.push(file.append_keys(reads.partition, &reads.keys)?);
+            self.byte_size -= measure_keys(&std::mem::take(&mut reads.keys));
+        }
+        Ok(())
     }
 
     /// Records that `key_count` of the keys that one query has looked up in `table` have visible rows.
@@ -115,10 +126,12 @@ impl ReadSet {
         self.tables.keys().map(|partition| partition.collection).chain(definitions)
     }
 
-    /// Returns a copy of the reads of each table partition of `catalog`.
+    /// Returns a copy of the reads of each table partition of `catalog`. One with spilled keys counts as read whole.
     pub(super) fn list_partition_reads(&self, catalog: &Catalog) -> Vec<PartitionReads> {
         let unproven_key_counts = self.unproven_key_counts.clone();
-        Self { tables: self.tables.clone(), views: self.views.clone(), unproven_key_counts, ..Self::default() }
+        let mut tables = self.tables.clone();
+        self.spilled_keys.iter().for_each(|keys| tables.get_mut(&keys.partition).into_iter().for_each(mark_whole));
+        Self { tables, views: self.views.clone(), unproven_key_counts, ..Self::default() }
             .into_partition_reads(catalog)
             .1
     }
@@ -147,6 +160,10 @@ impl ReadSet {
         }
         (self.timestamp.unwrap_or_default(), self.tables.into_values().collect())
     }
+}
+
+fn measure_keys(keys: &[Key]) -> usize {
+    keys.iter().map(|key| size_of_val(key) + key.get_heap_size()).sum()
 }
 
 fn measure_filter(filter: &Mfp) -> usize {

@@ -5,12 +5,12 @@ use std::borrow::Cow;
 use tidemark_catalog::{Item, Table};
 use tidemark_expr::ScalarExpr;
 use tidemark_protocol::write::{DELETE, PartitionWrites, UPSERT};
+use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{
     Arena, Datum, Diff, PartitionId, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState,
     compute_partition,
 };
 
-use super::buffer::check_write_size;
 use crate::StatementContext;
 
 /// The largest size of a row, in which each value counts as at least [`SMALL_VALUE_BYTES`].
@@ -18,6 +18,8 @@ const MAX_ROW_BYTES: usize = 16 << 20;
 /// The size that every row reserves for each value, so that an upsert of such values keeps it within the limit whatever
 /// the other columns hold. It covers the usual values of a feed, and a fifth of the limit in the widest table.
 pub(super) const SMALL_VALUE_BYTES: usize = 2 << 10;
+/// A statement may hold this many bytes of writes in memory, even if the limit of a query is lower.
+const MIN_STATEMENT_LIMIT_BYTES: usize = 200 << 20;
 /// Values in error details are cut to this many characters.
 const MAX_DETAIL_VALUE_LENGTH: usize = 64;
 
@@ -30,6 +32,8 @@ pub(super) struct TableWriter<'a> {
     packer: RowPacker,
     /// The size of the upserted rows, which can be far larger than the statement's input.
     upserted_bytes: usize,
+    max_upserted_bytes: usize,
+    memory: MemoryReservation,
 }
 
 impl<'a> TableWriter<'a> {
@@ -42,6 +46,8 @@ impl<'a> TableWriter<'a> {
             partitions: vec![RowBatchBuilder::new(); item.get_partition_count() as usize],
             packer: RowPacker::new(),
             upserted_bytes: 0,
+            max_upserted_bytes: context.memory_limit_bytes.max(MIN_STATEMENT_LIMIT_BYTES),
+            memory: MemoryReservation::default(),
         })
     }
 
@@ -75,7 +81,12 @@ impl<'a> TableWriter<'a> {
         self.check_row(datums)?;
         check_row_size(row, datums.len())?;
         self.upserted_bytes += row.as_bytes().len();
-        check_write_size(self.upserted_bytes)?;
+        if self.upserted_bytes > self.max_upserted_bytes {
+            let message = format!("the writes of the statement exceed the limit of {} bytes", self.max_upserted_bytes);
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                .with_hint("Split it into several statements, which can share a transaction."));
+        }
+        self.memory.grow_to(self.upserted_bytes)?;
         push_change(&mut self.partitions, self.table, datums, row, UPSERT);
         Ok(())
     }

@@ -39,6 +39,11 @@ impl NamedTempFile {
         &self.file
     }
 
+    /// Removes the name. The content lasts until the file is closed.
+    pub fn into_file(self) -> File {
+        self.file
+    }
+
     /// Opens the file for reading, with a cursor of its own.
     pub fn reopen(&self) -> io::Result<File> {
         File::open(&self.path)

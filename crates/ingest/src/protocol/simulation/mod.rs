@@ -1,7 +1,7 @@
 //! A seeded simulation of the real sequencer, cut application, tables and checkpoints.
 //!
 //! Raft, the coordinator, the network and the clients are models. Messages are lost, duplicated and
-//! reordered; leaders change and lose their uncommitted entries; replicas lag, detach bulk writes,
+//! reordered; leaders change and lose their uncommitted entries; transactions are staged; replicas lag, detach bulk writes,
 //! compact and restart from checkpoints; the clock jumps. A serial reference checks that
 //!
 //! - every committed transaction reads at its commit what it read at its read timestamp;
@@ -15,7 +15,9 @@ use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tidemark_protocol::write::{Submission, SubmissionKind, WriteOperation, WriteResponse};
+use tidemark_protocol::write::{
+    CommitRequest, PartitionReads, StageStep, Submission, SubmissionKind, WriteOperation, WriteResponse,
+};
 use tidemark_repr::{LogPosition, Timestamp};
 use tidemark_store::{Retention, Selection};
 use tidemark_timeline::{TransactionId, get_closed_timestamp};
@@ -87,6 +89,7 @@ fn get_position(entry_count: usize) -> LogPosition {
 
 struct Client {
     program: Program,
+    is_staged: bool,
     /// The parts that have no final response.
     open_parts: BTreeMap<usize, Submission>,
     logs: Vec<usize>,
@@ -100,6 +103,7 @@ struct Statistics {
     cross_log_commit_count: usize,
     conflict_count: usize,
     expiry_count: usize,
+    staged_commit_count: usize,
 }
 
 struct Simulation {
@@ -111,6 +115,8 @@ struct Simulation {
     decisions: Vec<TransactionId>,
     network: Vec<Message>,
     clients: BTreeMap<TransactionId, Client>,
+    /// The transactions that wait for their chunks, with the identifiers of those.
+    staging: Vec<(Vec<TransactionId>, Program, BTreeMap<usize, CommitRequest>)>,
     commit_timestamps: BTreeMap<TransactionId, Timestamp>,
     /// The transactions whose client was told that they did not happen.
     rejected: Vec<TransactionId>,
@@ -129,6 +135,7 @@ impl Simulation {
             decisions: Vec::new(),
             network: Vec::new(),
             clients: BTreeMap::new(),
+            staging: Vec::new(),
             commit_timestamps: BTreeMap::new(),
             rejected: Vec::new(),
             statistics: Statistics::default(),
@@ -148,8 +155,9 @@ impl Simulation {
         let replica = self.random.random_range(0..2);
         match self.random.random_range(0..1000) {
             0..50 => self.start_transaction(),
-            50..90 => self.resend_submission(),
-            90..410 => self.deliver_message()?,
+            50..70 => self.commit_complete_stages(),
+            70..110 => self.resend_submission(),
+            110..410 => self.deliver_message()?,
             410..560 => self.append_batch(log),
             560..700 => self.commit_entry(log),
             700..730 => self.commit_cut()?,
@@ -168,8 +176,42 @@ impl Simulation {
     fn start_transaction(&mut self) {
         let read_cut = &self.cuts[self.cuts.len().saturating_sub(self.random.random_range(1..4))];
         let program = Program::generate(&mut self.random, get_closed_timestamp(read_cut.timestamp));
-        let id = TransactionId { deadline: read_cut.timestamp + LIFETIME_MS, nonce: self.random.random() };
-        let requests = program.build_requests();
+        let (start, mut requests) = (read_cut.timestamp, program.build_requests());
+        if self.random.random_bool(0.85) {
+            self.submit_requests(program, requests, start);
+            return;
+        }
+        let (stage, mut chunk_ids) = (self.random.random(), Vec::new());
+        for (&log, request) in &mut requests {
+            let take_keys = |reads: &mut PartitionReads| PartitionReads {
+                keys: std::mem::take(&mut reads.keys),
+                ..PartitionReads::new(reads.partition)
+            };
+            let reads = request.reads.iter_mut().map(take_keys).collect();
+            let chunk = CommitRequest { reads, stage: Some((stage, StageStep::Append(0))), ..request.clone() };
+            request.writes.iter_mut().for_each(|writes| writes.changes = Default::default());
+            request.stage = Some((stage, StageStep::Commit(1)));
+            let empty_program = Program { reads: Vec::new(), writes: Vec::new(), ..program };
+            chunk_ids.push(self.submit_requests(empty_program, [(log, chunk)].into(), start));
+        }
+        self.staging.push((chunk_ids, program, requests));
+    }
+
+    fn commit_complete_stages(&mut self) {
+        let is_complete = |ids: &[TransactionId]| ids.iter().all(|id| self.commit_timestamps.contains_key(id));
+        for (_, program, requests) in Vec::from_iter(self.staging.extract_if(.., |(ids, ..)| is_complete(ids))) {
+            self.submit_requests(program, requests, self.cuts.last().unwrap().timestamp);
+        }
+    }
+
+    fn submit_requests(
+        &mut self,
+        program: Program,
+        requests: BTreeMap<usize, CommitRequest>,
+        start: Timestamp,
+    ) -> TransactionId {
+        let id = TransactionId { deadline: start + LIFETIME_MS, nonce: self.random.random() };
+        let is_staged = requests.values().any(|request| request.stage.is_some());
         let is_blind = program.reads.is_empty();
         let kind = if requests.len() == 1 { SubmissionKind::Commit } else { SubmissionKind::Prepare { is_blind } };
         let logs: Vec<usize> = requests.keys().copied().collect();
@@ -177,8 +219,10 @@ impl Simulation {
             request.reads.retain(|_| self.sends_reads);
             (log, Submission { id, kind, request: Arc::new(request) })
         });
-        self.clients.insert(id, Client { program, open_parts: parts.collect(), logs, unanswered_terms: Vec::new() });
+        self.clients
+            .insert(id, Client { program, is_staged, open_parts: parts.collect(), logs, unanswered_terms: Vec::new() });
         self.send_open_parts(id);
+        id
     }
 
     /// Sends again whether or not earlier copies are still under way.
@@ -331,7 +375,7 @@ impl Simulation {
         timestamp: Timestamp,
         database: &mut Database,
     ) -> Result<(), String> {
-        let Client { program, logs, .. } = &self.clients[&id];
+        let Client { program, logs, is_staged, .. } = &self.clients[&id];
         if self.commit_timestamps.insert(id, timestamp).is_some() {
             return Err(format!("{id:?} is in the log twice"));
         }
@@ -341,6 +385,7 @@ impl Simulation {
         }
         program.apply_writes(database);
         self.statistics.validated_commit_count += usize::from(!program.reads.is_empty());
+        self.statistics.staged_commit_count += usize::from(*is_staged && !program.reads.is_empty());
         self.statistics.cross_log_commit_count += usize::from(logs.len() > 1);
         Ok(())
     }
@@ -423,9 +468,11 @@ fn transactions_are_serializable_and_applied_once_under_faults() {
         total.validated_commit_count += statistics.validated_commit_count;
         total.cross_log_commit_count += statistics.cross_log_commit_count;
         total.conflict_count += statistics.conflict_count;
+        total.staged_commit_count += statistics.staged_commit_count;
         total.expiry_count += statistics.expiry_count;
     }
     println!("{total:?}");
+    assert!(2 * total.staged_commit_count as u64 >= seed_count, "too few stages with reads have committed: {total:?}");
     let counts = [total.validated_commit_count, total.cross_log_commit_count, total.conflict_count, total.expiry_count];
     assert!(counts.iter().all(|&count| count as u64 >= 5 * seed_count), "too little was exercised: {total:?}");
 }
