@@ -80,6 +80,13 @@ detect_simulated_bugs() {
 detect_planted_bug() {
     cargo build --quiet --locked --target-dir target/planted --features planted-bugs
     target/debug/tidemark-checker planted --binary "$BINARY" --planted-binary target/planted/debug/tidemark --bug skipped-validation
+    # The benchmark must notice a missing oracle round, although one frontend then still gives right answers.
+    local report
+    if report=$(TIDEMARK_PLANTED_BUG=cached-oracle-answer target/planted/debug/tidemark demo --frontends=1 --rows=20000 --seconds=2 2>&1); then
+        echo "the benchmark passed with cached-oracle-answer: $report"
+        return 1
+    fi
+    grep "answered while all coordinators were paused" <<<"$report"
 }
 
 # Every type of fault in one history, which is long enough for the harness's coverage checks.

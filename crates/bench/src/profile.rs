@@ -13,6 +13,10 @@ pub enum ProfileName {
     Host,
     /// The reference customer's load, on separate machines.
     Hiloft,
+    /// `host` with three times the changes, and with the reads, sessions and subscribers of `hiloft`.
+    Dense,
+    /// `hiloft` with ten times the reads, sessions and subscribers.
+    Tenfold,
 }
 
 /// The set of views and reads.
@@ -27,13 +31,16 @@ pub enum Mix {
 }
 
 macro_rules! define_parameters {
-    ($(#[doc = $doc:literal] $name:ident: $type:ty = [$demo:expr, $host:expr, $hiloft:expr],)*) => {
+    ($(#[doc = $doc:literal] $name:ident: $type:ty = $values:expr,)*) => {
         /// Every parameter of a workload.
         #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
         pub struct Profile {
             /// The set of views and reads. [`crate::RunRecord::save`] encodes it outside the profile.
             #[serde(skip)]
             pub mix: Mix,
+            /// See [`WorkloadOptions::keyed_subscriber_percent`]. No check depends on it, so a record omits it.
+            #[serde(skip)]
+            pub keyed_subscriber_percent: u8,
             $(#[doc = $doc] pub $name: $type,)*
         }
 
@@ -46,12 +53,20 @@ macro_rules! define_parameters {
             /// The set of views and reads. A run needs the mix that was installed.
             #[arg(long, value_enum, default_value_t)]
             pub mix: Mix,
+            /// The share of the subscribers that follow one key, with idle progress rows once a second. The others are those of the mix.
+            #[arg(long, value_parser = clap::value_parser!(u8).range(..=100))]
+            pub keyed_subscriber_percent: Option<u8>,
             $(#[doc = $doc] #[arg(long)] pub $name: Option<$type>,)*
         }
 
         impl WorkloadOptions {
             fn merge(&self) -> Profile {
-                Profile { mix: self.mix, $($name: self.$name.unwrap_or([$demo, $host, $hiloft][self.profile as usize]),)* }
+                let default_percent = if self.profile == ProfileName::Tenfold { 95 } else { 0 };
+                Profile {
+                    mix: self.mix,
+                    keyed_subscriber_percent: self.keyed_subscriber_percent.unwrap_or(default_percent),
+                    $($name: self.$name.unwrap_or($values[self.profile as usize]),)*
+                }
             }
         }
     };
@@ -59,37 +74,37 @@ macro_rules! define_parameters {
 
 define_parameters! {
     /// Seeds the data, the views and the reads.
-    seed: u64 = [1, 1, 1],
+    seed: u64 = [1, 1, 1, 1, 1],
     /// The number of materialized views.
-    views: usize = [30, 450, 450],
+    views: usize = [30, 450, 450, 450, 450],
     /// The largest number of clusters that get views.
-    view_clusters: usize = [2, 6, 6],
+    view_clusters: usize = [2, 6, 6, 6, 6],
     /// The number of live rows in the feed tables.
-    rows: u64 = [100_000, 4_000_000, 20_000_000],
+    rows: u64 = [100_000, 4_000_000, 20_000_000, 4_000_000, 20_000_000],
     /// The number of partitions of each feed table.
-    partitions: u64 = [2, 4, 12],
+    partitions: u64 = [2, 4, 12, 4, 12],
     /// The number of writing connections. Each owns a set of keys in one partition.
-    writers: u64 = [4, 48, 900],
+    writers: u64 = [4, 48, 900, 144, 900],
     /// The row changes in one transaction.
-    batch_changes: u64 = [100, 500, 1000],
+    batch_changes: u64 = [100, 500, 1000, 500, 1000],
     /// The mean row changes per second. The rate doubles for one second in every twenty.
-    changes_per_second: u64 = [5_000, 200_000, 1_500_000],
+    changes_per_second: u64 = [5_000, 200_000, 1_500_000, 600_000, 1_500_000],
     /// The read transactions per second.
-    reads_per_second: u64 = [200, 8_000, 25_000],
+    reads_per_second: u64 = [200, 8_000, 25_000, 25_000, 250_000],
     /// The number of reading sessions.
-    sessions: usize = [40, 2_000, 4_000],
+    sessions: usize = [40, 2_000, 4_000, 4_000, 40_000],
     /// The number of subscribers.
-    subscribers: usize = [8, 400, 800],
+    subscribers: usize = [8, 400, 800, 800, 8_000],
     /// The number of sessions that aggregate whole views in a loop.
-    analysts: usize = [2, 2, 2],
+    analysts: usize = [2, 2, 2, 2, 2],
     /// An analyst's pause between two queries.
-    analyst_pause_ms: u64 = [100, 0, 0],
+    analyst_pause_ms: u64 = [100, 0, 0, 0, 0],
     /// The seconds of load before the measurement.
-    warmup_seconds: u64 = [2, 10, 20],
+    warmup_seconds: u64 = [2, 10, 20, 10, 20],
     /// The seconds that are measured.
-    seconds: u64 = [20, 60, 600],
+    seconds: u64 = [20, 60, 600, 60, 600],
     /// In each interval of this length, all reads at its first timestamp or in its first 10 ms are recomputed.
-    check_interval_ms: u64 = [100, 2_000, 10_000],
+    check_interval_ms: u64 = [100, 2_000, 10_000, 2_000, 10_000],
 }
 
 impl WorkloadOptions {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,17 @@ impl MonitoredProcess {
     pub(crate) fn pause(&self) -> PauseGuard {
         send_signal(self.pid, libc::SIGSTOP);
         PauseGuard(self.pid)
+    }
+
+    /// Waits until a [pause](Self::pause) has reached every thread of the process. It needs Linux.
+    pub(crate) async fn wait_until_stopped(&self) -> anyhow::Result<()> {
+        let is_running = |thread: std::fs::DirEntry| {
+            std::fs::read_to_string(thread.path().join("status")).is_ok_and(|status| !status.contains("State:\tT"))
+        };
+        while std::fs::read_dir(format!("/proc/{}/task", self.pid))?.flatten().any(is_running) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        Ok(())
     }
 
     pub(crate) fn read_resident_mib(&self) -> Option<u64> {

@@ -138,7 +138,13 @@ pub async fn run_demo(options: DemoOptions) -> anyhow::Result<()> {
     let benchmark = async {
         install_workload(&target, &profile).await?;
         let processes = read_processes(up.data_dir.join("cluster.json"))?;
-        let run = RunOptions { process_index: 0, process_count: 1, start_at: None, scenario: options.scenario };
+        let run = RunOptions {
+            process_index: 0,
+            process_count: 1,
+            start_at: None,
+            scenario: options.scenario,
+            check_oracle: cfg!(target_os = "linux") && options.scenario.is_none(),
+        };
         print_report(&tidemark_bench::run_workload(&target, &profile, &run, &processes).await?, &options.output)
     };
     let result = tokio::select! {

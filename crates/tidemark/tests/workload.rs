@@ -27,6 +27,12 @@ fn the_demo_checks_the_operations_mix() {
 }
 
 #[test]
+fn the_demo_checks_subscribers_with_a_progress_interval() {
+    let flags = ["demo", "--subscribers=60", "--keyed-subscriber-percent=100", "--frontends=1"];
+    expect_correct_answers(&run_tidemark(&[&flags, &SMALL_LOAD]).unwrap());
+}
+
+#[test]
 fn a_later_run_derives_the_event_times_of_earlier_runs() {
     let cluster = TestCluster::start_small();
     let addresses = format!("--addresses={}", cluster.get_node("frontend-0").sql_address.unwrap());

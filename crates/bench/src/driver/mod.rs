@@ -1,5 +1,6 @@
 //! The open-loop driver. Latency counts from the scheduled start, and a failure counts as infinite.
 
+mod oracle_check;
 mod readers;
 mod sampler;
 mod scenarios;
@@ -50,6 +51,9 @@ pub struct RunOptions {
     /// A disturbance to add to the load.
     #[arg(long, value_enum)]
     pub scenario: Option<Scenario>,
+    /// After the load, pause the coordinators of --cluster-json for 200 ms, and fail if a read is answered meanwhile.
+    #[arg(long)]
+    pub check_oracle: bool,
 }
 
 impl RunOptions {
@@ -147,6 +151,7 @@ pub async fn run_workload(
     processes: &[MonitoredProcess],
 ) -> anyhow::Result<RunRecord> {
     anyhow::ensure!(options.process_index < options.process_count, "--process-index must be below --process-count");
+    anyhow::ensure!(!options.check_oracle || !processes.is_empty(), "--check-oracle needs --cluster-json");
     let views = list_views(profile);
     let dashboards = list_dashboards(profile, &views);
     let workload = Arc::new(Workload {
@@ -224,6 +229,13 @@ pub async fn run_workload(
     let mut record = run.record.lock().clone();
     record.usage = usage;
     writers::save_positions(&run.workload, &record).await?;
+    if options.check_oracle {
+        // A cluster that the load has left unusable still gets its report.
+        match oracle_check::find_missing_rounds(&run).await {
+            Ok(violations) => violations.into_iter().for_each(|message| record.violations.add_message(message, 1)),
+            Err(error) => record.errors.add_message(format!("the oracle rounds were not checked: {error:#}"), 1),
+        }
+    }
     Ok(record)
 }
 

@@ -37,9 +37,9 @@ enum Step {
 }
 
 #[derive(Clone, Copy)]
-struct Request {
-    measure: Measure,
-    scheduled_at: Instant,
+pub(super) struct Request {
+    pub(super) measure: Measure,
+    pub(super) scheduled_at: Instant,
 }
 
 /// The timestamp and the digest of one statement's rows.
@@ -154,7 +154,7 @@ impl Session {
         }
     }
 
-    async fn execute_request(
+    pub(super) async fn execute_request(
         &mut self,
         run: &Run,
         Request { measure, mut scheduled_at }: Request,

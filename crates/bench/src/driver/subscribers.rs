@@ -8,13 +8,13 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::{RECONNECT_DELAY, Run};
-use crate::Mix;
 use crate::freight::operations::Family;
 use crate::freight::reads::format_subscription_source;
 use crate::freight::views::{View, select_views};
 use crate::freight::{hash_values, mix_bits};
 use crate::record::{Digest, Measure, StreamHistory};
 use crate::wire::{ServerError, parse_number};
+use crate::{Mix, Profile};
 
 /// The number of subscribers per process whose content and latency are recorded.
 const SAMPLED_SUBSCRIBERS: usize = 16;
@@ -33,6 +33,7 @@ pub(super) struct Subscriber {
     /// The key that the subscriber follows, or `None` for the whole view.
     key: Option<u16>,
     is_sampled: bool,
+    progress_option: &'static str,
     history: StreamHistory,
     arrivals: Arrivals,
     /// The sum of the digests of all rows that a progress row has covered.
@@ -46,7 +47,17 @@ pub(super) struct Subscriber {
 impl Subscriber {
     pub(super) fn new(run: Arc<Run>, view: usize, key: Option<u16>, is_sampled: bool) -> Self {
         let history = StreamHistory { view, ..StreamHistory::default() };
-        Self { run, key, is_sampled, history, arrivals: Vec::new(), sum: 0, pending: Vec::new(), as_of: None }
+        Self {
+            run,
+            key,
+            is_sampled,
+            progress_option: "PROGRESS",
+            history,
+            arrivals: Vec::new(),
+            sum: 0,
+            pending: Vec::new(),
+            as_of: None,
+        }
     }
 
     fn has_snapshot(&self) -> bool {
@@ -71,10 +82,10 @@ impl Subscriber {
         let mut connection = self.run.workload.target.connect(frontend).await?;
         let options = if self.has_snapshot() {
             self.run.record.lock().resume_count += 1;
-            format!("(SNAPSHOT = false, PROGRESS) AS OF {}", self.history.upper - 1)
+            format!("(SNAPSHOT = false, {}) AS OF {}", self.progress_option, self.history.upper - 1)
         } else {
             self.restart_from_snapshot();
-            "(PROGRESS)".into()
+            format!("({})", self.progress_option)
         };
         let source = format_subscription_source(&self.run.workload.views[self.history.view], self.key);
         connection.queue_query(&format!("COPY (SUBSCRIBE {source} WITH {options}) TO STDOUT"))?;
@@ -137,14 +148,20 @@ impl Subscriber {
     }
 }
 
+/// Returns whether the subscriber `index` is among those of [`Profile::keyed_subscriber_percent`].
+fn has_progress_interval(profile: &Profile, index: usize) -> bool {
+    (profile.subscribers - index) * 100 <= profile.subscribers * usize::from(profile.keyed_subscriber_percent)
+}
+
 /// Returns the view of the subscriber `index`, and whether it follows only one key.
-fn choose_subscription(mix: Mix, views: &[View], index: usize) -> (usize, bool) {
-    let (ordinal, is_keyed) = match mix {
+fn choose_subscription(profile: &Profile, views: &[View], index: usize) -> (usize, bool) {
+    let (ordinal, is_keyed) = match profile.mix {
+        _ if has_progress_interval(profile, index) => (index, true),
         Mix::Rollups => (index, false),
         // A hash selects one of each pair, because an even --process-count gives a process indexes of one parity.
         Mix::Operations => (index / 2, mix_bits(index as u64 / 2) % 2 == index as u64 % 2),
     };
-    let candidates = if is_keyed {
+    let candidates = if is_keyed && profile.mix == Mix::Operations {
         select_views(views, |view| view.family.is_some_and(|family| family != Family::Shipment))
     } else {
         select_views(views, View::is_rollup)
@@ -158,10 +175,17 @@ fn choose_subscription(mix: Mix, views: &[View], index: usize) -> (usize, bool) 
 /// Follows one view until the run ends. `rank` counts the subscribers of this process.
 pub(super) async fn run_subscriber(run: Arc<Run>, index: usize, rank: usize) -> Option<Arrivals> {
     let (profile, views) = (&run.workload.profile, &run.workload.views);
-    let (view, is_keyed) = choose_subscription(profile.mix, views, index);
+    let (view, is_keyed) = choose_subscription(profile, views, index);
     let mut random = SmallRng::seed_from_u64(hash_values(&[profile.seed, index as u64, 4]));
     let key = is_keyed.then(|| run.choose_key(views[view].key, random.random()));
-    let mut subscriber = Subscriber::new(run.clone(), view, key, rank < SAMPLED_SUBSCRIBERS);
+    // An idle progress row once a second says nothing about the latency of a write.
+    let has_interval = has_progress_interval(profile, index);
+    let is_timed = rank < SAMPLED_SUBSCRIBERS && !has_interval;
+    let is_among_last = index + SAMPLED_SUBSCRIBERS * run.options.process_count >= profile.subscribers;
+    let mut subscriber = Subscriber::new(run.clone(), view, key, is_timed || (has_interval && is_among_last));
+    if has_interval {
+        subscriber.progress_option = "PROGRESS INTERVAL = '1s'";
+    }
     let end = run.measured.end + DRAIN_TIME;
     tokio::time::sleep_until(run.started_at.into()).await;
     for frontend in (rank..).take_while(|_| Instant::now() < end) {
@@ -177,7 +201,7 @@ pub(super) async fn run_subscriber(run: Arc<Run>, index: usize, rank: usize) -> 
         }
     }
     subscriber.restart_from_snapshot();
-    subscriber.is_sampled.then_some(subscriber.arrivals)
+    is_timed.then_some(subscriber.arrivals)
 }
 
 /// Records, for each write, the time until one subscriber's first progress row after its timestamp.
@@ -198,10 +222,19 @@ mod tests {
 
     #[test]
     fn half_of_the_operations_subscribers_follow_one_key() {
-        let views = list_views(&parse_profile("--profile=host --mix=operations"));
-        let subscriptions = (0..400).map(|index| choose_subscription(Mix::Operations, &views, index));
+        let profile = parse_profile("--profile=host --mix=operations");
+        let views = list_views(&profile);
+        let subscriptions = (0..400).map(|index| choose_subscription(&profile, &views, index));
         let (keyed, whole): (Vec<_>, Vec<_>) = subscriptions.partition(|(_, is_keyed)| *is_keyed);
         assert_eq!((keyed.len(), whole.len()), (200, 200));
         assert_eq!([keyed, whole].map(|subscriptions| BTreeSet::from_iter(subscriptions).len()), [56, 110]);
+    }
+
+    #[test]
+    fn most_tenfold_subscribers_follow_one_key_with_a_progress_interval() {
+        let profile = parse_profile("--profile=tenfold");
+        let views = list_views(&profile);
+        let indexes = (0..profile.subscribers).filter(|index| has_progress_interval(&profile, *index));
+        assert_eq!(indexes.filter(|index| choose_subscription(&profile, &views, *index).1).count(), 7600);
     }
 }
