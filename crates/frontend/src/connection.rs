@@ -18,7 +18,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::activity::{Registration, SessionHandle};
 use crate::protocol::{Frame, Output, Request, Severity, Socket};
-use crate::threads::{SessionThread, move_task};
+use crate::threads::{Destination, move_task};
 
 /// Output is sent before the next `Sync` once it reaches this size.
 const FLUSH_THRESHOLD_BYTES: usize = 64 << 10;
@@ -52,8 +52,8 @@ pub struct Connection {
     is_fatal: bool,
     /// Whether a send was abandoned, possibly in the middle of a message.
     is_desynchronized: bool,
-    /// Whether the session thread watches the socket, instead of the node's runtime.
-    is_on_session_thread: bool,
+    /// Its runtime watches the socket. At first the node's runtime does.
+    socket_location: Option<Destination>,
 }
 
 impl Connection {
@@ -71,7 +71,7 @@ impl Connection {
             next_hang_up_check: Instant::now(),
             is_fatal: false,
             is_desynchronized: false,
-            is_on_session_thread: false,
+            socket_location: None,
         }
     }
 
@@ -85,13 +85,15 @@ impl Connection {
         self.registration.share_handle()
     }
 
-    /// Returns on `thread`, which watches the socket from the first call onwards.
-    pub async fn move_to_thread(&mut self, thread: &SessionThread) {
-        if !self.is_on_session_thread {
-            // This fails if no descriptor is free, and is then repeated at the next call.
-            self.is_on_session_thread = self.socket.register_with_runtime(&thread.runtime.handle).is_ok();
+    /// Returns on `destination`, whose runtime then watches the socket.
+    pub async fn move_with_socket(&mut self, destination: &Destination) {
+        // The registration fails if no descriptor is free, and is then repeated at the next call.
+        if self.socket_location.as_ref() != Some(destination)
+            && self.socket.register_with_runtime(destination.get_runtime()).is_ok()
+        {
+            self.socket_location = Some(destination.clone());
         }
-        move_task(&thread.destination).await;
+        move_task(destination).await;
     }
 
     /// Removes the session from the registry, so that it no longer counts toward `max_connections`.

@@ -37,7 +37,7 @@ pub struct Frontend {
     pub foreground: Destination,
     pub background: Destination,
     pub cache: PartitionCache,
-    _read_runtime: OwnedRuntime,
+    _runtimes: [OwnedRuntime; 2],
     pub security: Security,
     /// Ends stalled handshakes when the SQL listener is at its limit.
     pub eviction: Eviction,
@@ -76,11 +76,17 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
     };
     let read_runtime = OwnedRuntime::start_pool("read", worker_count, ThreadPriority::Interactive)?;
     let lookups = LookupMonitor::start(&node);
-    let (cache, reads, peeks) = {
+    // Applying a cut takes milliseconds, and no reply to a read may queue behind that.
+    let cache_runtime = OwnedRuntime::start_pool("cache", worker_count, ThreadPriority::Interactive)?;
+    let cache = {
+        let _context = cache_runtime.handle.enter();
+        PartitionCache::start(&node, &lookups, config.cache)
+    };
+    let (reads, peeks) = {
         let _context = read_runtime.handle.enter();
         let reads = ReadCoordinator::start(&node.network, &node.control);
         let peeks = PeekClient::with_rounds(&node, Some(reads.get_oracle().clone()));
-        (PartitionCache::start(&node, &lookups, config.cache), reads, peeks)
+        (reads, peeks)
     };
     let reported_cache = cache.clone();
     let is_cached = move |collection| reported_cache.get_upper(PartitionId::new(collection, 0)).is_some();
@@ -103,7 +109,7 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
         reads,
         source: ClusterSource::new(peeks, cache.clone(), lookups, node.control.clone()),
         cache,
-        _read_runtime: read_runtime,
+        _runtimes: [read_runtime, cache_runtime],
         streams,
         subscriber_groups: SubscriberGroups::default(),
         workers: IntrospectionClient::new(&node),

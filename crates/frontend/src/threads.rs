@@ -5,12 +5,14 @@
 //! | One [`SessionThread`] per session | Reading requests, queries with small results, and the oracle's replies for cached reads |
 //! | The foreground of the CPU pool | Writes, DDL, introspection, large requests, and whatever exceeds its quota on a session thread |
 //! | Its background | Handshakes, a session's first request, subscriptions, large queries and results, and closing sessions |
-//! | The read runtime | The replies of the oracle and the workers, and the changes of cached partitions |
-//! | The node's runtime | All other connections, and the timers of the sessions on the pool |
+//! | The read runtime | The replies of the oracle and the workers |
+//! | The cache runtime | The changes of cached partitions |
+//! | The node's runtime | All other connections, including those of writing sessions, and the timers of the sessions on the pool |
 //!
 //! Nothing may compute for long on a session thread: before other work,
-//! a session [moves](move_task) its task, and it returns when its transaction ends. Its socket is
-//! registered with its thread after the first request and stays there, which is valid because every poll replaces the waker.
+//! a session [moves](move_task) its task, and it returns when its transaction ends. Its socket stays
+//! registered with its thread meanwhile, which is valid because every poll replaces the waker. A session that mostly writes
+//! does not return and takes its socket along, so that no request of it waits behind readers.
 //! `journal/decisions/session-threads.md` has the measurements.
 
 use std::cell::Cell;
@@ -63,7 +65,7 @@ impl OwnedRuntime {
 
 /// A single-threaded runtime for sessions.
 pub struct SessionThread {
-    pub runtime: OwnedRuntime,
+    _runtime: OwnedRuntime,
     pub destination: Destination,
     /// Serves reads that the cache answers. They have no peeks to send with the frontend's rounds, and a reply on
     /// this thread saves them a wake-up (`journal/decisions/noisy-host.md`).
@@ -74,12 +76,15 @@ impl SessionThread {
     /// Starts the thread.
     pub fn start(node: &NodeContext) -> std::io::Result<Self> {
         let runtime = OwnedRuntime::start(Builder::new_current_thread(), "session")?;
-        runtime.handle.spawn(async { ThreadPriority::Interactive.apply_to_current_thread() });
+        runtime.handle.spawn(async {
+            ThreadPriority::Interactive.apply_to_current_thread();
+            tidemark_repr::memory::enable_block_cache();
+        });
         let oracle = {
             let _context = runtime.handle.enter();
             OracleClient::start(&node.network, node.control.get_coordinator_addresses())
         };
-        Ok(Self { destination: Destination::new_runtime(&runtime.handle), runtime, oracle })
+        Ok(Self { destination: Destination::new_runtime(&runtime.handle), _runtime: runtime, oracle })
     }
 }
 
@@ -92,6 +97,12 @@ pub struct Destination {
     pool_priority: Option<Priority>,
 }
 
+impl PartialEq for Destination {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.runtime, &other.runtime)
+    }
+}
+
 impl Destination {
     fn new_runtime(runtime: &Handle) -> Self {
         Self { runtime: Arc::new(runtime.clone()), pool_priority: None }
@@ -100,6 +111,11 @@ impl Destination {
     /// Returns the CPU pool at `priority`, with the timers and sockets of the current runtime.
     pub fn new_pool(priority: Priority) -> Self {
         Self { pool_priority: Some(priority), ..Self::new_runtime(&Handle::current()) }
+    }
+
+    /// Returns the runtime of the timers and sockets.
+    pub fn get_runtime(&self) -> &Handle {
+        &self.runtime
     }
 
     /// Spawns `future` here as a task that can [move](move_task). A panic ends only that task.
@@ -133,7 +149,7 @@ impl Future for MovableTask {
         loop {
             let poll = contain_panics(|| future.as_mut().poll(context));
             match DESTINATION.take().filter(|_| poll.is_pending()) {
-                Some(destination) if Arc::ptr_eq(&destination.runtime, &self.location.runtime) => {}
+                Some(destination) if destination == self.location => {}
                 Some(destination) => {
                     destination.spawn_movable(future);
                     return Poll::Ready(());

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use tidemark_catalog::Catalog;
 use tidemark_expr::{Finishing, RelationExpr};
-use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
+use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, WorkingSet};
 use tidemark_sql::gate_subqueries;
 use tidemark_sql::optimizer::{Analyzer, COLLECTION_ROW_COUNT, optimize, prune_columns};
 
@@ -20,6 +20,8 @@ pub struct PreparedQuery {
     plan: RelationExpr,
     finishing: Finishing,
     program: Arc<Program>,
+    /// The memory of `program`.
+    pub(crate) working_set: WorkingSet,
     /// The program for transactions that have written one of `collections`, lowered on first use.
     own_writes_program: OnceLock<SqlResult<Arc<Program>>>,
     collections: Vec<CollectionId>,
@@ -136,14 +138,13 @@ impl PreparedQuery {
                 system_relations.insert(name.clone());
             }
         });
+        let program =
+            Arc::new(lower_query(plan.clone(), finishing.clone(), catalog, LoweringMode::Pushdown, &hidden_rows)?);
+        let mut working_set = WorkingSet::default();
+        program.list_working_set(&mut working_set);
         Ok(Self {
-            program: Arc::new(lower_query(
-                plan.clone(),
-                finishing.clone(),
-                catalog,
-                LoweringMode::Pushdown,
-                &hidden_rows,
-            )?),
+            program,
+            working_set,
             own_writes_program: OnceLock::new(),
             collections: plan.list_collections().into_iter().collect(),
             system_relations: system_relations.into_iter().collect(),

@@ -43,7 +43,7 @@ pub use key::{Key, KeyPacker, compute_partition};
 pub use located_rows::{LocatedRows, RowIndex};
 pub use numeric::{Numeric, Rounding, compute_power_of_ten, report_division_by_zero, report_numeric_overflow};
 pub use partition::{HashRange, PartitionId, Stage, hash_key};
-pub use prefetch::{WorkingSet, prefetch_end, prefetch_value};
+pub use prefetch::{WorkingSet, prefetch_end, prefetch_value, prefetch_whole_value};
 pub use row::{Datums, Row, RowPacker, RowRef};
 pub use scalar_type::{Column, ElementType, ScalarType, TYPE_DESCRIPTORS, TypeDescriptor};
 pub use text::{

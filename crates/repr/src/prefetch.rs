@@ -44,6 +44,12 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
     prefetch_range(std::ptr::from_ref(value).addr(), size_of_val(value).min(MAX_PREFETCHED_BYTES));
 }
 
+/// Starts loading all of `value`, without what it points to.
+#[inline(always)]
+pub fn prefetch_whole_value<T>(value: &T) {
+    prefetch_range(std::ptr::from_ref(value).addr(), size_of::<T>());
+}
+
 /// Starts loading the memory that the next elements of `buffer` are written to.
 #[inline]
 pub fn prefetch_end<T>(buffer: &[T]) {
@@ -72,6 +78,13 @@ impl WorkingSet {
         }
         self.prefetch_count = self.prefetch_count.wrapping_add(1);
         self.lines.iter().copied().for_each(prefetch_address);
+    }
+
+    /// Starts loading the memory of `working_sets` as they were last listed, after the lists themselves.
+    #[inline]
+    pub fn prefetch_all<'a>(working_sets: impl Iterator<Item = &'a Self> + Clone) {
+        working_sets.clone().for_each(|working_set| prefetch_value(&*working_set.lines));
+        working_sets.flat_map(|working_set| &working_set.lines).copied().for_each(prefetch_address);
     }
 
     fn add_range(&mut self, start: usize, byte_count: usize) {

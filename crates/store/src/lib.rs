@@ -54,6 +54,7 @@ mod cursor;
 mod error_history;
 mod hash_index;
 mod item_tree;
+mod lookup;
 mod ordered_index;
 mod partition;
 mod pinned_versions;
@@ -67,6 +68,7 @@ mod update_pairs;
 mod version;
 mod version_page;
 
+pub use lookup::prefetch_lookups;
 pub use partition::{Change, Changes, Partition, PartitionStats, ReadError};
 pub use pinned_versions::SnapshotBytes;
 pub use scan::Scan;

@@ -13,12 +13,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use arc_swap::ArcSwap;
+use smallvec::SmallVec;
 use tidemark_client::{ClusterView, LookupMonitor};
 use tidemark_expr::ScalarExpr;
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::{PartitionId, RowBatch, Timestamp};
-use tidemark_store::{Partition, Selection};
+use tidemark_store::{Partition, Selection, prefetch_lookups};
 
 use crate::peek::read_bounded;
 
@@ -110,8 +111,14 @@ impl PartitionCache {
     /// Returns the answer of each of `peeks` that a copy can give at `timestamp` without waiting.
     pub fn answer_peeks(&self, timestamp: Timestamp, peeks: &[Peek]) -> Vec<Option<RowBatch>> {
         let entries = self.entries.load();
-        let answer_peek = |peek: &Peek| entries.get(&peek.partition)?.answer_peek(timestamp, peek);
-        let answers: Vec<_> = peeks.iter().map(answer_peek).collect();
+        let requests: SmallVec<[_; 32]> =
+            peeks.iter().map(|peek| Some((entries.get(&peek.partition)?, peek))).collect();
+        if requests.len() > 1 {
+            prefetch_lookups(requests.iter().flatten().map(|(entry, peek)| (&*entry.store, &peek.selection)));
+        }
+        let answer_request =
+            |request: &Option<(&Entry, _)>| request.and_then(|(entry, peek)| entry.answer_peek(timestamp, peek));
+        let answers: Vec<_> = requests.iter().map(answer_request).collect();
         let hit_count = answers.iter().flatten().count();
         self.hit_count.increment(hit_count as u64);
         if hit_count < peeks.len() {

@@ -25,7 +25,10 @@ impl Session {
         if self.needs_prefetch() && is_cacheable_query(text) {
             Box::pin(self.prefetch_pipeline(Request::Parse { name, text, type_oids })).await;
         }
-        let prepared = self.prepare_text(name, text, &parameter_hints).await?;
+        let prepared = match self.take_guessed_statement().await? {
+            Some(prepared) => prepared,
+            None => self.prepare_text(name, text, &parameter_hints).await?,
+        };
         self.record_statement_change(name).await?;
         self.statements.insert_statement(name, prepared)?;
         self.connection.output.write_signal(Signal::ParseComplete);

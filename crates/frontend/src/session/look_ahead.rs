@@ -2,14 +2,15 @@
 //!
 //! Preparing a statement needs the oracle, because the catalog must have all acknowledged DDL. By then the client has
 //! usually sent the rest of its pipeline. The session reads those messages ahead, and plans them with the catalog that
-//! the frontend knows. That only fills the prefetch: the messages are then handled as usual, so a wrong guess costs a
-//! round trip and changes no response.
+//! the frontend knows. The messages are then handled as usual, and reuse a plan only if it is valid for the oracle's
+//! catalog. So a wrong guess costs a round trip and changes no response.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_query::WaitReport;
 use tidemark_repr::work::{INLINE_QUOTA, try_within_quota};
-use tidemark_repr::{Row, ScalarType};
+use tidemark_repr::{Row, ScalarType, SqlResult};
 
 use super::Session;
 use super::context::borrow_context;
@@ -56,6 +57,7 @@ impl Session {
     /// Prefetches for the `Parse` message `first` and the buffered messages after it, up to one that is not part of a query.
     pub(super) async fn prefetch_pipeline(&mut self, first: Request<'_>) {
         let (mut reads, mut latest_statement, mut is_final) = (Vec::new(), None, false);
+        let mut statements = VecDeque::new();
         for request in std::iter::once(first).chain(self.connection.list_buffered_requests()) {
             match request {
                 // Further statements are prepared before any runs, so their plans would be of no use here.
@@ -64,6 +66,7 @@ impl Session {
                     let Some(query) = load_query(&self.frontend, name, text, type_oids).await else { break };
                     let prepared = self.guess_plan(&query.parsed, &query.parameter_hints, query.literals.as_ref());
                     let Some(prepared) = prepared else { break };
+                    statements.push_back(prepared.clone());
                     latest_statement = Some((name, prepared));
                 }
                 Request::Bind(bind) if reads.len() < MAX_PENDING_READ_COUNT => {
@@ -77,7 +80,16 @@ impl Session {
                 }
             }
         }
+        self.guessed_statements = statements;
         self.prefetch_guessed_reads(&reads, is_final);
+    }
+
+    /// Returns the look-ahead's statement for the current `Parse` message, if preparing that would give the same plan.
+    pub(super) async fn take_guessed_statement(&mut self) -> SqlResult<Option<Arc<Prepared>>> {
+        let Some(prepared) = self.guessed_statements.pop_front() else { return Ok(None) };
+        self.check_transaction_usable(None)?;
+        let catalog = self.resolve_catalog().await?;
+        Ok(prepared.compiled.is_valid(&catalog, &self.settings.bind_context).then_some(prepared))
     }
 
     /// Prefetches for the queries at the start of `script`, the rest of a simple query. `literals` is empty unless that

@@ -34,6 +34,7 @@ mod unconfirmed_write;
 mod unknown_outcome;
 mod write;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_protocol::sessions::SessionState;
@@ -42,7 +43,7 @@ use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use self::contention::ConflictedBlock;
 use self::pipeline::PendingRead;
 use self::portal::Portals;
-use self::prepare::PreparedStatements;
+use self::prepare::{Prepared, PreparedStatements};
 use self::snapshot::SessionTimeline;
 use self::transaction::{Block, TransactionState};
 use crate::connection::Connection;
@@ -67,6 +68,8 @@ pub struct Session {
     prefetch: tidemark_query::SessionPrefetch,
     /// The queries that have been received and not yet run.
     pending_reads: Vec<PendingRead>,
+    /// The plans that a [look-ahead](look_ahead) has found for the next `Parse` messages, in their order.
+    guessed_statements: VecDeque<Arc<Prepared>>,
     /// Whether messages are ignored until `Sync`, after an error in the extended protocol.
     is_skipping: bool,
     /// The start of the running statement, in microseconds since the Unix epoch.
@@ -94,6 +97,7 @@ impl Session {
             portals: Portals::default(),
             prefetch: Default::default(),
             pending_reads: Vec::new(),
+            guessed_statements: VecDeque::new(),
             is_skipping: false,
             statement_start_us: 0,
         }
@@ -181,6 +185,7 @@ impl Session {
     /// Ends an implicit transaction and tells the client that the session is ready.
     async fn handle_sync(&mut self) -> SqlResult<()> {
         self.is_skipping = false;
+        self.guessed_statements.clear();
         let is_implicit = self.transaction.block == Block::Implicit;
         let mut result = self.run_pending_reads(is_implicit).await;
         if result.is_ok() {
@@ -191,7 +196,9 @@ impl Session {
         }
         self.send_ready().await?;
         if self.transaction.block == Block::Implicit {
-            self.connection.move_to_thread(&self.thread).await;
+            let destination =
+                if self.timeline.is_writer() { &self.frontend.foreground } else { &self.thread.destination };
+            self.connection.move_with_socket(destination).await;
         }
         Ok(())
     }

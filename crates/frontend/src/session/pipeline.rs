@@ -110,6 +110,7 @@ impl Session {
         if self.pending_reads.is_empty() {
             return Ok(());
         }
+        self.timeline.record_read_batch();
         let mut reads = std::mem::take(&mut self.pending_reads);
         let mut sent_count = 0;
         let result = Box::pin(self.run_reads(&mut reads, is_final, &mut sent_count)).await;

@@ -109,7 +109,7 @@ impl Session {
                 never = holds, if is_last_use => match never {},
             }
         };
-        let outcome = self.connection.wait_for(execution).await;
+        let outcome = self.connection.wait_for(pin!(execution)).await;
         let results = outcome
             .unwrap_or_else(|error| leading.results.into_iter().chain([Err(add_wait_cause(error, &report))]).collect());
         let row_count: usize = results.iter().flatten().map(Vec::len).sum();

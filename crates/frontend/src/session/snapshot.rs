@@ -23,6 +23,9 @@ use crate::introspection::{estimate_frontier, format_collection_name};
 use crate::settings::format_isolation;
 use crate::statement::{Action, Compiled, Select};
 
+/// A session counts as a writer until it has run this many batches of queries after its last commit.
+const MAX_WRITER_BATCH_COUNT: u8 = 8;
+
 /// What a session remembers between transactions.
 pub struct SessionTimeline {
     floor: SessionFloor,
@@ -34,6 +37,8 @@ pub struct SessionTimeline {
     predicted_inputs: BTreeSet<CollectionId>,
     /// The timestamp of the session's latest write.
     pub last_commit_timestamp: Option<Timestamp>,
+    /// The further batches of queries during which the session counts as a writer.
+    writer_batch_count: u8,
 }
 
 impl SessionTimeline {
@@ -45,6 +50,7 @@ impl SessionTimeline {
             oracle_answer: None,
             predicted_inputs: BTreeSet::new(),
             last_commit_timestamp: None,
+            writer_batch_count: 0,
         }
     }
 
@@ -62,7 +68,18 @@ impl SessionTimeline {
     pub fn record_commit(&mut self, timestamp: Timestamp) {
         self.raise_floor(timestamp);
         self.last_commit_timestamp = Some(timestamp);
+        self.writer_batch_count = MAX_WRITER_BATCH_COUNT;
         self.discard_oracle_answer();
+    }
+
+    /// Records that a batch of queries runs.
+    pub fn record_read_batch(&mut self) {
+        self.writer_batch_count = self.writer_batch_count.saturating_sub(1);
+    }
+
+    /// Returns whether the session is likely to write again soon.
+    pub fn is_writer(&self) -> bool {
+        self.writer_batch_count > 0
     }
 
     /// Remembers the `inputs` of a transaction that has ended.

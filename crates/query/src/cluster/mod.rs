@@ -263,7 +263,7 @@ impl ClusterSource {
         let mut fetched = Vec::new();
         if cached.iter().any(Option::is_none) {
             let rebuild_misses = || Some(select_misses(rebuild_peeks()?, &cached));
-            fetched = self.peek_workers(context, select_misses(peeks, &cached), &rebuild_misses).await?;
+            fetched = Box::pin(self.peek_workers(context, select_misses(peeks, &cached), &rebuild_misses)).await?;
         }
         merge_answers(cached, fetched)
     }

@@ -10,7 +10,9 @@ use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::work::{charge_work, estimate_row_work};
-use tidemark_repr::{Arena, Datum, Key, KeyPacker, PartitionId, Row, RowBatch, SqlResult, compute_partition};
+use tidemark_repr::{
+    Arena, Datum, Key, KeyPacker, PartitionId, Row, RowBatch, SqlResult, WorkingSet, compute_partition,
+};
 use tidemark_sql::optimizer::scalar::Constraint;
 use tidemark_store::{KeyRange, ScanOrder, Selection};
 
@@ -70,6 +72,21 @@ impl Fetch {
         (!filter.predicates.is_empty()).then_some(filter)
     }
 
+    /// Adds the memory that [`Self::build_peeks`] reads first to `working_set`.
+    pub(super) fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_value(self);
+        working_set.add_value(&*self.item);
+        if let Access::Keys(lookup) = &self.access {
+            working_set.add_value(&*lookup.parts);
+        }
+        if let Some(plan) = self.plan.as_deref() {
+            working_set.add_value(plan);
+            working_set.add_value(&*plan.mfp.predicates);
+            working_set.add_value(&*plan.mfp.projection);
+        }
+        self.limit.iter().for_each(|limit| working_set.add_value(&*limit.order));
+    }
+
     /// Describes the work of the worker for `EXPLAIN`.
     pub(crate) fn list_pushed_operators(&self) -> Vec<&'static str> {
         let plan = self.plan.as_deref();
@@ -89,18 +106,6 @@ impl Fetch {
         max_bytes: usize,
         peeks: &mut Vec<Peek>,
     ) -> SqlResult<()> {
-        // The lookup of a dashboard: one parameter, one partition and no plan.
-        if let (Access::Keys(lookup), None) = (&self.access, &self.plan)
-            && let [KeyPart::Value(ScalarExpr::Parameter(index))] = *lookup.parts
-            && let Some(datum) = parameters.get(index).filter(|datum| !datum.is_null())
-            && self.item.get_partition_count() == 1
-        {
-            let key = use_scratch(|scratch| scratch.packers.pack_key(std::slice::from_ref(datum)));
-            let partition = PartitionId::new(self.item.id, 0);
-            let selection = Selection::for_key(&lookup.columns, key);
-            peeks.push(Peek { partition, unchanged_since: None, selection, plan: None, max_bytes });
-            return Ok(());
-        }
         match self.build_general_peeks(parameters, slots, max_bytes, peeks) {
             // As in a scan, `$1 <> 0` suppresses the error of the key in `id = 10 / $1`.
             Err(_) if self.rejects_all_rows(parameters) => Ok(()),

@@ -17,6 +17,7 @@ use tidemark_sql::optimizer::{Analyzer, COLLECTION_ROW_COUNT};
 use super::access::JoinedColumn;
 use super::fetch::Fetch;
 use super::finishing::RowLimit;
+use super::lookup::FetchSummary;
 use super::order::{contains_negation, is_produced_in_order};
 use super::prefix_join::find_prefix_length;
 use super::program::{Operation, Program, Recursion, Round, Slot, Step};
@@ -122,6 +123,7 @@ pub(crate) fn lower_query(
     rounds.resize_with(slot_rounds.iter().max().map_or(1, |last| last + 1), Round::default);
     steps.into_iter().for_each(|step| rounds[slot_rounds[step.output]].steps.push(step));
     fetches.into_iter().for_each(|fetch| rounds[slot_rounds[fetch.output] - 1].fetches.push(fetch));
+    rounds.iter_mut().for_each(|round| round.summaries = round.fetches.iter().map(FetchSummary::new).collect());
     let slot_count = slot_rounds.len();
     Ok(Program {
         rounds,

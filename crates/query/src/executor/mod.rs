@@ -15,6 +15,7 @@ mod extrema;
 mod fetch;
 mod finishing;
 mod join_table;
+mod lookup;
 mod lower;
 mod order;
 mod pipeline;

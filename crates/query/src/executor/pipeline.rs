@@ -7,7 +7,7 @@ use tidemark_dataplane::Reducer;
 use tidemark_expr::{JoinKey, JoinKind, ScalarExpr, TableFunction};
 use tidemark_protocol::peek::Reduction;
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowRef, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowRef, SqlError, SqlResult, SqlState, WorkingSet};
 
 use super::budget::MemoryAccount;
 use super::execution::bind_parameters;
@@ -109,6 +109,23 @@ impl Sink<'_> {
 }
 
 impl Pipeline {
+    /// Adds the memory that the pipeline owns to `working_set`, without nested expressions.
+    pub(super) fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_value(&*self.source.columns);
+        working_set.add_value(&*self.output);
+        working_set.add_value(&*self.stages);
+        for stage in &self.stages {
+            match stage {
+                Stage::Filter(expressions) | Stage::Map { expressions, .. } => working_set.add_value(&**expressions),
+                Stage::Join(join) => {
+                    working_set.add_value(&*join.right.columns);
+                    working_set.add_value(&*join.keys);
+                }
+                Stage::FlatMap { .. } | Stage::SplitCopies => {}
+            }
+        }
+    }
+
     /// Returns a copy in whose filters the functions of `parameters` are evaluated.
     pub(super) fn bind_filters(&self, parameters: &[Datum<'_>]) -> Self {
         let mut pipeline = self.clone();

@@ -1,9 +1,11 @@
 //! The executable form of a query.
 
 use tidemark_expr::{AggregateExpr, ContextValue, Finishing, RelationExpr, ScalarExpr};
+use tidemark_repr::WorkingSet;
 
 use super::fetch::Fetch;
 use super::finishing::RowLimit;
+use super::lookup::FetchSummary;
 use super::pipeline::Pipeline;
 
 /// The index of an intermediate result.
@@ -32,6 +34,8 @@ pub(crate) struct Program {
 pub(super) struct Round {
     pub(super) steps: Vec<Step>,
     pub(super) fetches: Vec<Fetch>,
+    /// One for each of `fetches`.
+    pub(super) summaries: Vec<FetchSummary>,
 }
 
 /// A local computation that fills one slot.
@@ -88,6 +92,27 @@ impl Program {
     /// Returns whether an expression reads `mz_now()`.
     pub(crate) fn reads_timestamp(&self) -> bool {
         self.context_values.contains(&ContextValue::MzNow)
+    }
+
+    /// Adds the memory that every execution reads to `working_set`, without nested expressions.
+    pub(crate) fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_value(self);
+        working_set.add_value(&*self.context_values);
+        working_set.add_value(&*self.rounds);
+        for Round { steps, fetches, summaries } in &self.rounds {
+            working_set.add_value(&**summaries);
+            let general_fetches = fetches.iter().zip(summaries).filter(|(_, summary)| !summary.is_lookup());
+            general_fetches.for_each(|(fetch, _)| fetch.list_working_set(working_set));
+            for step in steps {
+                working_set.add_value(step);
+                if let Operation::Pipeline(pipeline)
+                | Operation::Limit(pipeline, _)
+                | Operation::Aggregate { pipeline, .. } = &step.operation
+                {
+                    pipeline.list_working_set(working_set);
+                }
+            }
+        }
     }
 
     /// Returns all fetches, each with the zero-based round in which it is sent.

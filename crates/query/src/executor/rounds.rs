@@ -13,6 +13,7 @@ use tidemark_repr::{Datum, Row, SqlError, SqlResult};
 use super::budget::run_on_pool;
 use super::execution::{ContextCache, Execution, unpack_parameters};
 use super::fetch::Fetch;
+use super::lookup::FetchSummary;
 use super::program::Program;
 use crate::transaction::Transaction;
 use crate::{ReadSource, StatementContext};
@@ -30,6 +31,10 @@ struct Job<'a> {
 impl<'a> Job<'a> {
     fn list_fetches(&self, round_index: usize) -> &'a [Fetch] {
         self.program.rounds.get(round_index).map_or(&[], |round| &round.fetches)
+    }
+
+    fn list_summaries(&self, round_index: usize) -> &'a [FetchSummary] {
+        self.program.rounds.get(round_index).map_or(&[], |round| &round.summaries)
     }
 
     /// Builds the peeks of a fetch with many keys or with expensive constants.
@@ -171,19 +176,21 @@ async fn run_fetches(
     let mut overlays = Vec::new();
     for (job_index, job) in jobs.iter().enumerate() {
         let parameters = unpack_parameters(&job.execution.parameters);
+        let (summaries, mut previous_key) = (job.list_summaries(round_index), None);
         for (fetch_index, fetch) in job.list_fetches(round_index).iter().enumerate() {
             let start = peeks.len();
-            let build_peeks = || fetch.build_peeks(&parameters, &job.execution.slots, max_bytes, &mut peeks);
-            match try_within_quota(ROUND_QUOTA, build_peeks) {
-                Some(result) => result?,
-                None => {
-                    peeks.truncate(start);
-                    peeks.extend(Box::pin(job.build_peeks_on_pool(round_index, fetch_index)).await?);
-                }
+            let build_peeks = |peeks: &mut _| fetch.build_peeks(&parameters, &job.execution.slots, max_bytes, peeks);
+            if let Some(peek) = summaries[fetch_index].build_peek(&parameters, &mut previous_key, max_bytes) {
+                peeks.push(peek);
+            } else if let Some(result) = try_within_quota(ROUND_QUOTA, || build_peeks(&mut peeks)) {
+                result?;
+            } else {
+                peeks.truncate(start);
+                peeks.extend(Box::pin(job.build_peeks_on_pool(round_index, fetch_index)).await?);
             }
             peek_counts.push((peeks.len() - start) as u32);
             if is_recording {
-                transaction.resolve_kept_columns(&fetch.item, context, source).await?;
+                Box::pin(transaction.resolve_kept_columns(&fetch.item, context, source)).await?;
                 transaction.record_fetch(fetch, &parameters, &job.execution.slots, &peeks[start..], context.timestamp);
                 overlays
                     .extend(writes.list_own_rows(&fetch.item, &peeks[start..]).map(|rows| (job_index, fetch, rows)));
@@ -203,10 +210,10 @@ async fn run_fetches(
     let batches = if peeks.is_empty() { Vec::new() } else { source.peek_all(context, peeks, &rebuild_peeks).await? };
     let (mut batches, mut peek_counts) = (batches.into_iter(), peek_counts.into_iter());
     for job in jobs.iter_mut() {
-        for (fetch, peek_count) in job.list_fetches(round_index).iter().zip(&mut peek_counts) {
+        for (summary, peek_count) in job.list_summaries(round_index).iter().zip(&mut peek_counts) {
             let rows = concatenate_batches(batches.by_ref().take(peek_count as usize));
             job.execution.charge_bytes(rows.get_byte_size())?;
-            job.execution.slots[fetch.output] = rows;
+            job.execution.slots[summary.output] = rows;
         }
     }
     for (job_index, fetch, own_rows) in overlays {

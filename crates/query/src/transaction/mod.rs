@@ -176,6 +176,7 @@ impl Transaction {
         queries: &[SqlResult<(&'a PreparedQuery, &RowRef)>],
         context: &'a StatementContext<'_>,
     ) -> Batch<'a> {
+        tidemark_repr::WorkingSet::prefetch_all(queries.iter().flatten().map(|(query, _)| &query.working_set));
         let mut batch = Batch::new(self, context, queries.len());
         for query in queries {
             match query {

@@ -56,7 +56,7 @@ impl<S: ReadSource> ReadSource for WrittenViewSource<'_, S> {
         let has_changes = self.transaction.has_uncommitted_changes() && !planted::is_active("stored-view-after-write");
         if has_changes && peeks.iter().any(|peek| self.is_answered_locally(context.catalog, peek)) {
             let without_lookups = || peeks.into_iter().map(|peek| KeyedPeek { peek, lookup: None }).collect();
-            return self.answer_round(context, rebuild_peeks().unwrap_or_else(without_lookups)).await;
+            return Box::pin(self.answer_round(context, rebuild_peeks().unwrap_or_else(without_lookups))).await;
         }
         self.stored.peek_all(context, peeks, rebuild_peeks).await
     }

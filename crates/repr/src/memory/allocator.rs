@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicIsize, Ordering};
 
-use mimalloc::MiMalloc;
+use super::block_cache::CachingAllocator;
 
 /// The position of an account's balance in [`BALANCES`].
 pub(super) type AccountIndex = u32;
@@ -214,17 +214,19 @@ fn credit_allocation(account_index: AccountIndex, size: usize) {
     THREAD.with(|thread| thread.charge_bytes(account_index, -compute_block_bytes(size)));
 }
 
-// SAFETY: mimalloc receives the same enlarged layout when a block is allocated, resized and freed, and callers use only
+// SAFETY: `CachingAllocator` receives the same enlarged layout when a block is allocated, resized and freed, and callers use only
 // the bytes before the tag. The standard library's thread-local storage never calls the global allocator.
 unsafe impl GlobalAlloc for AccountingAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { allocate_tagged((layout.size(), layout.align()), get_current_index(), |block| MiMalloc.alloc(block)) }
+        unsafe {
+            allocate_tagged((layout.size(), layout.align()), get_current_index(), |block| CachingAllocator.alloc(block))
+        }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        let allocate_block = |block| unsafe { MiMalloc.alloc_zeroed(block) };
+        let allocate_block = |block| unsafe { CachingAllocator.alloc_zeroed(block) };
         unsafe { allocate_tagged((layout.size(), layout.align()), get_current_index(), allocate_block) }
     }
 
@@ -232,7 +234,7 @@ unsafe impl GlobalAlloc for AccountingAllocator {
     #[inline]
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         let (account_index, old_block) = unsafe { read_tag(pointer, layout) };
-        let resize_block = |block: Layout| unsafe { MiMalloc.realloc(pointer, old_block, block.size()) };
+        let resize_block = |block: Layout| unsafe { CachingAllocator.realloc(pointer, old_block, block.size()) };
         let new_pointer = unsafe { allocate_tagged((new_size, layout.align()), account_index, resize_block) };
         if !new_pointer.is_null() {
             credit_allocation(account_index, layout.size());
@@ -244,6 +246,6 @@ unsafe impl GlobalAlloc for AccountingAllocator {
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         let (account_index, block) = unsafe { read_tag(pointer, layout) };
         credit_allocation(account_index, layout.size());
-        unsafe { MiMalloc.dealloc(pointer, block) }
+        unsafe { CachingAllocator.dealloc(pointer, block) }
     }
 }
