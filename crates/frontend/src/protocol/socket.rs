@@ -281,10 +281,6 @@ impl Socket {
             self.memory.grow_to(self.input.len() + missing_bytes)?;
         }
         self.has_large_buffer |= missing_bytes > INPUT_BUFFER_BYTES;
-        if self.input.is_empty() {
-            // The start of the buffer is more likely to be in the processor's cache than its unused part.
-            let _ = self.input.try_reclaim(self.input.capacity() + 1);
-        }
         let spare_bytes = self.input.capacity() - self.input.len();
         if spare_bytes < missing_bytes.clamp(INPUT_BUFFER_BYTES / 2, MAX_READ_BYTES) {
             let additional_bytes = missing_bytes.clamp(INPUT_BUFFER_BYTES, MAX_READ_BYTES);

@@ -7,17 +7,15 @@ mod definitions;
 mod report;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use definitions::{
     DEFINITIONS, Definition, ISOLATION_SETTING, STRICT_SERIALIZABLE, find_definition, format_boolean, format_isolation,
     parse_boolean,
 };
-use parking_lot::Mutex;
 use tidemark_catalog::RoleIdentity;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
-use tidemark_runtime::ProcessLocal;
 use tidemark_sql::BindContext;
 use tidemark_timeline::Isolation;
 
@@ -64,7 +62,7 @@ impl Values {
             is_default_read_only: false,
             sends_notices: true,
             sends_warnings: true,
-            bind_context: intern_context(BindContext {
+            bind_context: Arc::new(BindContext {
                 user: user.clone(),
                 search_path: vec!["$user".to_owned(), "public".to_owned()],
                 ..BindContext::default()
@@ -120,26 +118,8 @@ impl Values {
     }
 
     fn update_bind_context(&mut self, update: impl FnOnce(&mut BindContext)) {
-        let mut context = BindContext::clone(&self.bind_context);
-        update(&mut context);
-        self.bind_context = intern_context(context);
+        update(Arc::make_mut(&mut self.bind_context));
     }
-}
-
-/// Returns the same allocation for equal contexts, as a rule. Each execution compares its session's context with its plan's,
-/// and then needs only their addresses.
-fn intern_context(context: BindContext) -> Arc<BindContext> {
-    const MAX_CONTEXT_COUNT: usize = 64;
-    static CONTEXTS: ProcessLocal<Mutex<Vec<Weak<BindContext>>>> = ProcessLocal::new(Mutex::default);
-    let mut contexts = CONTEXTS.lock();
-    let existing = contexts.iter().filter_map(Weak::upgrade).find(|existing| **existing == context);
-    existing.unwrap_or_else(|| {
-        let context = Arc::new(context);
-        contexts.retain(|existing| existing.strong_count() > 0);
-        contexts.truncate(MAX_CONTEXT_COUNT - 1);
-        contexts.push(Arc::downgrade(&context));
-        context
-    })
 }
 
 fn build_unknown_error(name: &str) -> SqlError {

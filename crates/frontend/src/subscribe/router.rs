@@ -343,7 +343,11 @@ mod tests {
                 }
             }
             let is_expected = |(time, key): &(_, i64)| *time >= first_lower && keys.iter().all(|keys| keys.contains(key));
-            prop_assert_eq!(received, Vec::from_iter(list_changes(&sent).filter(is_expected)));
+            // The rows of one timestamp have no order.
+            prop_assert!(received.is_sorted_by_key(|(time, _)| *time));
+            let mut expected = Vec::from_iter(list_changes(&sent).filter(is_expected));
+            [&mut received, &mut expected].into_iter().for_each(|changes| changes.sort());
+            prop_assert_eq!(received, expected);
             router.remove_member(id);
             prop_assert!(router.indexes.is_empty() && router.awaited_uppers.is_empty());
         }
