@@ -42,3 +42,12 @@ class LocalCluster:
             with open(f"/proc/{node['pid']}/stat") as file:
                 tick_count += sum(map(int, file.read().rsplit(")", 1)[1].split()[11:13]))
         return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+def format_latencies(latencies: dict[str, list[float]]) -> str:
+    """Returns each name of `latencies` with the `p50/p99/max` of its values."""
+    parts = []
+    for name, samples in latencies.items():
+        values = sorted(samples) or [float("inf")]
+        parts.append(f"{name} " + "/".join(f"{values[int(share * (len(values) - 1))]:.1f}" for share in (0.5, 0.99, 1)))
+    return ", ".join(parts)

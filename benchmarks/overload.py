@@ -17,7 +17,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, format_latencies
 
 VIEW_COUNT = 8
 WRITER_COUNT = 32
@@ -83,10 +83,7 @@ class Load:
         rate = (sum(self.commit_counts) - commit_count) / duration_seconds
         core_count = (self.cluster.read_cpu_seconds("compute") - cpu_seconds) / duration_seconds
         line = f"{label}: {rate:.0f} of {offered_rate:.0f} commits/s, {core_count:.2f} cores"
-        for name, latencies in self.latencies.items():
-            values = sorted(latencies) or [float("inf")]
-            line += f", {name} " + "/".join(f"{values[int(share * (len(values) - 1))]:.1f}" for share in (0.5, 0.99, 1))
-        print(line, flush=True)
+        print(f"{line}, {format_latencies(self.latencies)}", flush=True)
         return rate / core_count
 
 

@@ -1,6 +1,6 @@
 # K18: all reads time out under the operations mix at 1.5 million changes/s
 
-**Open. Found by** the benchmark on 39 machines.
+**Found by** the benchmark on 39 machines.
 
 **How it shows.** After a minute, every dashboard times out.
 
@@ -10,6 +10,6 @@
 There were 27 rebuilds, and no view lagged 20 s after the driver had ended. During the load 97 % of the dashboards still failed: pacing ignores lagging
 views, so nothing slows the writers. The case on many machines was not repeated.
 
-**Fixed for several views** by [backpressure](../decisions/backpressure.md). One view must not stop a feed, so it still lags without bound until views can skip a backlog.
+**Fixed for several views** by [backpressure](../decisions/backpressure.md). One view must not stop a feed, so it [skips its backlog for its readers](../decisions/bounded-lag.md).
 
-**Test.** An expected failure in `tests/known_issues`: `one_view_lags_without_bound.py`. Its backlog is 10^11 rows, so the result does not depend on the machine.
+**Test.** `skipping_views.rs`, and the fault `LaggingView`. The test's backlog is 4 * 10^10 rows, so the result does not depend on the machine.

@@ -21,6 +21,7 @@ mod load;
 mod pipeline;
 mod replay;
 mod replay_plan;
+mod skipping;
 mod stage;
 mod transaction_snapshots;
 mod view;

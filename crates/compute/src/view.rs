@@ -25,6 +25,7 @@ use tidemark_repr::{NodeId, PartitionId, SqlError, SqlResult, SqlState, Timestam
 use tidemark_runtime::pool::{self, Priority, TaskControl};
 use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tidemark_timeline::{Backoff, HoldKind, WorkerFrontiers, get_cut_upper};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::backlog::BacklogTimer;
@@ -33,6 +34,7 @@ use crate::hydration::append_batch;
 use crate::hydration::snapshot_start::SnapshotStart;
 use crate::load::LoadMeter;
 use crate::pipeline::{Pipeline, PipelineError};
+use crate::skipping::Skipper;
 use crate::transaction_snapshots::serve_snapshot_requests;
 use crate::view_memory::{Registration, Usage};
 use crate::worker::Worker;
@@ -67,6 +69,8 @@ pub(crate) struct View {
     /// Set, under the lock of the frontiers, when the placement is removed.
     pub is_cancelled: Arc<AtomicBool>,
     pub task_control: TaskControl,
+    /// Notified at each publication that the view is far enough behind to [skip](crate::skipping).
+    pub has_fallen_behind: Notify,
     /// Whether the latest build has yet to choose the time of its snapshot.
     pub is_awaiting_admission: AtomicBool,
     /// The time of the snapshot of the latest build.
@@ -93,6 +97,7 @@ impl View {
             catalog,
             generation,
             is_cancelled: Arc::default(),
+            has_fallen_behind: Notify::new(),
             is_awaiting_admission: AtomicBool::new(false),
             as_of: AtomicU64::new(0),
             sampled_since: AtomicU64::new(0),
@@ -178,7 +183,7 @@ impl View {
             && (self.is_pending() || !is_new && metadata.get_replicas(self.partition).iter().any(is_serving))
     }
 
-    fn update_frontiers(&self, update: impl FnOnce(&mut WorkerFrontiers, PartitionId)) {
+    pub fn update_frontiers(&self, update: impl FnOnce(&mut WorkerFrontiers, PartitionId)) {
         self.worker.reporter.update_frontiers(|frontiers| {
             if !self.is_cancelled.load(Ordering::Relaxed) {
                 update(frontiers, self.get_partition_id());
@@ -343,6 +348,9 @@ impl View {
         let mut backlog_timer = BacklogTimer::new(started_at.elapsed());
         let total_ms = started_at.elapsed().as_millis();
         tracing::info!(view = %self.item.name, partition = self.partition.index, as_of, transfer_ms, total_ms, "hydrated the view");
+        let (monitor, _skip_task) = Skipper::spawn_task(self, &partition, pipeline.inputs.clone(), total_ms as u64);
+        // The snapshot is readable before the next step, which can take any time.
+        pipeline.split_advance(&mut advance, pipeline.as_of + 1);
         self.apply_advance(&mut pipeline, advance, &partition, &mut backlog_timer)?;
         drop(hydration_guard);
 
@@ -375,7 +383,9 @@ impl View {
                 self.list_working_set(&partition, working_set);
             });
             *self.row_bytes_before_step.lock() = Some(partition.get_store().get_stats().live_bytes);
-            let result = self.apply_advance(&mut pipeline, advance, &partition, &mut backlog_timer);
+            let result = monitor.run_steps(advance, |advance| {
+                self.apply_advance(&mut pipeline, advance, &partition, &mut backlog_timer)
+            });
             *self.row_bytes_before_step.lock() = None;
             result?;
         }

@@ -22,6 +22,7 @@ use crate::frontiers::FrontierReporter;
 use crate::hydration::HydrationQueue;
 use crate::hydration::snapshot_budget::SnapshotBudget;
 use crate::input_sinces::InputSinces;
+use crate::skipping::MIN_ESTIMATE_MS;
 use crate::view::View;
 use crate::view_memory::ViewMemory;
 
@@ -80,6 +81,15 @@ impl Placements {
         }
         frontiers.set_metadata_version(metadata.version);
         metrics::gauge!("tidemark_compute_views").set(self.running_views.len() as f64);
+    }
+
+    fn notify_lagging_views(&self, frontiers: &WorkerFrontiers) {
+        let timestamp = self.worker.control.get_published().timestamp.saturating_sub(MIN_ESTIMATE_MS);
+        // The readers of a copy do not wait for it.
+        let views = frontiers.list_partitions_behind(timestamp).filter(|id| !id.is_copy());
+        views
+            .filter_map(|id| self.running_views.get(&id))
+            .for_each(|running| running.view.has_fallen_behind.notify_one());
     }
 
     fn report_loads(&self) {
@@ -168,7 +178,10 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
             changed = published_watch.changed() => {
                 changed.context("the feed of published timestamps has ended")?;
                 let pace = control.get_pace();
-                worker.reporter.update_frontiers(|frontiers| frontiers.classify_partitions(&pace));
+                worker.reporter.update_frontiers(|frontiers| {
+                    frontiers.classify_partitions(&pace);
+                    placements.notify_lagging_views(frontiers);
+                });
             }
         }
     }

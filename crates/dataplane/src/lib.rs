@@ -21,5 +21,5 @@ pub use history::{
     ArchiveCopier, HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile, compute_batch_checksum, compute_checksum,
     upload_file,
 };
-pub use host::{HostConfig, HostedPartition, PartitionHost, SnapshotRequests};
+pub use host::{HostConfig, HostedPartition, PartitionHost, SkipRequests, SkipResult, SkipStore, SnapshotRequests};
 pub use peek::{Reducer, evaluate_peek};

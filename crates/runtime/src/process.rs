@@ -19,9 +19,9 @@ pub fn read_resident_bytes() -> Option<u64> {
     memory_stats::memory_stats().map(|statistics| statistics.physical_mem as u64)
 }
 
-/// Returns the CPU time that all threads of this process have used. A simulated one uses its cores while it is slowed.
+/// Returns the CPU time that all threads of this process have used.
 pub fn read_cpu_time() -> Duration {
-    return_if_simulated!(Process::get_current().get_slowed_duration() * simulation::CORE_COUNT as u32);
+    return_if_simulated!(Process::get_current().get_cpu_time());
     rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 

@@ -10,7 +10,8 @@ use crate::suite::run_child;
 const MAX_SEED: u64 = 8;
 /// The longer schedules repeat one step for the sake of real processes. Here a further seed is cheaper.
 const MAX_STEP_COUNT: usize = 3;
-/// The bugs that cost only availability. For all others, only a wrong answer counts as a detection.
+/// The bugs that cost only availability, or that a fault detects by itself.
+/// For all others, only a wrong answer counts as a detection.
 const OUTAGE_BUGS: &[&str] = &[
     "token-of-start-epoch",
     "unreachable-leader-stays",
@@ -19,6 +20,9 @@ const OUTAGE_BUGS: &[&str] = &[
     "impaired-coordinator-leads",
     "both-lanes-disturbed",
     "permanent-write-limit",
+    "read-inside-skip",
+    "skip-loses-change",
+    "later-statement-moves",
 ];
 
 /// Each of these disables or weakens the fix of a fault that a release had.
@@ -34,6 +38,9 @@ const DISABLED_FIXES: &[PlantedBug] = &[
     PlantedBug { name: "deadline-by-elapsed-time", faults: &[(StalledPublication, CoordinatorLeader)] },
     PlantedBug { name: "unconfirmed-termination", faults: &[(PausedCommit, Frontend)] },
     PlantedBug { name: "permanent-write-limit", faults: &[(OverloadedViews, UnreplicatedCompute)] },
+    PlantedBug { name: "read-inside-skip", faults: &[(LaggingView, UnreplicatedCompute)] },
+    PlantedBug { name: "skip-loses-change", faults: &[(LaggingView, UnreplicatedCompute)] },
+    PlantedBug { name: "later-statement-moves", faults: &[(LaggingView, UnreplicatedCompute)] },
     PlantedBug { name: "missed-existing-error", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "outage-as-running-time", faults: &[(QuorumLoss, CoordinatorLeader)] },
     PlantedBug { name: "unreachable-leader-stays", faults: &[(UnacceptedConnections, Ingest)] },

@@ -104,6 +104,7 @@ async fn run_worker(options: Options, control: ControlClient, advances: Advances
                     is_hydrated: true,
                     is_stopped: false,
                     hydration_lag_ms: 0,
+                    skip_interval_ms: 0,
                 });
                 FrontierReport { exceptions: uppers.collect(), ..report }
             }

@@ -32,6 +32,7 @@ mod security;
 mod serving;
 mod sessions;
 mod shared_streams;
+mod skipping_views;
 mod sql;
 mod staged_transactions;
 mod subscribe;

@@ -31,6 +31,8 @@ pub struct FrontierException {
     pub is_stopped: bool,
     /// The age of its snapshot, now or at the end of its hydration. It is 0 once the partition has caught up.
     pub hydration_lag_ms: u64,
+    /// Unless it is 0, the partition skips ahead to the multiples of this power of two that readers wait for.
+    pub skip_interval_ms: u64,
 }
 
 /// The frontiers of all partitions of one worker.
@@ -77,6 +79,19 @@ impl FrontierSummary {
     /// Returns the [`FrontierException::hydration_lag_ms`] of the replica of `partition` on `node`.
     pub(crate) fn get_hydration_lag_ms(&self, partition: PartitionId, node: NodeId) -> u64 {
         self.exceptions.get(&(partition, node)).map_or(0, |exception| exception.hydration_lag_ms)
+    }
+
+    /// Returns the greatest [`FrontierException::skip_interval_ms`] among the `replicas` of `partition`, or 0 if one of
+    /// them is expected to have passed `timestamp`.
+    pub fn get_skip_interval_ms(&self, partition: PartitionId, replicas: &[NodeId], timestamp: Timestamp) -> u64 {
+        let is_behind =
+            |node: &NodeId| self.get_lagging_upper(partition, *node).is_some_and(|upper| upper <= timestamp);
+        let exceptions = replicas.iter().filter_map(|node| self.exceptions.get(&(partition, *node)));
+        exceptions
+            .map(|exception| exception.skip_interval_ms)
+            .max()
+            .filter(|_| replicas.iter().all(is_behind))
+            .unwrap_or(0)
     }
 
     /// Returns whether the replica of `partition` on `node` is known to be loading its snapshot.
@@ -302,6 +317,7 @@ mod tests {
             is_hydrated: false,
             is_stopped: false,
             hydration_lag_ms: 0,
+            skip_interval_ms: 0,
         }];
         merger.record_report(
             NodeId(0),

@@ -18,6 +18,7 @@ struct PartitionState {
     /// Whether it has stopped and its next build has not started.
     is_in_backoff: bool,
     hydration_lag_ms: u64,
+    skip_interval_ms: u64,
 }
 
 /// Tracks the uppers of one worker's partitions and says when a report is due.
@@ -56,6 +57,7 @@ impl WorkerFrontiers {
                 is_stopped,
                 is_in_backoff: false,
                 hydration_lag_ms: 0,
+                skip_interval_ms: 0,
             },
         );
     }
@@ -70,6 +72,20 @@ impl WorkerFrontiers {
     pub fn set_incomplete(&mut self, partition: PartitionId, is_incomplete: bool) {
         self.have_exceptions_changed |=
             if is_incomplete { self.incomplete.insert(partition) } else { self.incomplete.remove(&partition) };
+    }
+
+    /// Sets the [`FrontierException::skip_interval_ms`] of `partition`.
+    pub fn set_skip_interval(&mut self, partition: PartitionId, interval_ms: u64) {
+        self.partitions.entry(partition).and_modify(|state| state.skip_interval_ms = interval_ms);
+        self.have_exceptions_changed = true;
+    }
+
+    /// Lists the hydrated partitions that have not passed `timestamp`.
+    pub fn list_partitions_behind(&self, timestamp: Timestamp) -> impl Iterator<Item = PartitionId> {
+        self.partitions
+            .iter()
+            .filter(move |(_, state)| state.is_hydrated && state.upper <= timestamp)
+            .map(|(id, _)| *id)
     }
 
     /// Removes `partition`.
@@ -98,7 +114,8 @@ impl WorkerFrontiers {
         // When no healthy partition keeps up, the worker lags as a whole, which its one upper tells.
         let is_worker_behind = self.healthy_counts.range(pace.expected + 1..).next().is_none();
         for state in self.partitions.values_mut() {
-            let is_unchanged = !state.is_hydrated || is_worker_behind && state.is_healthy();
+            let is_unchanged =
+                !state.is_hydrated || is_worker_behind && state.is_healthy() && state.skip_interval_ms == 0;
             let health = if is_unchanged { state.health } else { state.health.classify(state.upper, pace) };
             self.have_exceptions_changed |= health != Health::Healthy || !state.is_healthy();
             if !state.is_hydrated && !state.is_in_backoff {
@@ -136,6 +153,7 @@ impl WorkerFrontiers {
             is_hydrated: state.is_hydrated,
             is_stopped: state.is_stopped,
             hydration_lag_ms: state.hydration_lag_ms,
+            skip_interval_ms: state.skip_interval_ms,
         });
         let is_hydrated =
             |partition: &PartitionId| self.partitions.get(partition).is_some_and(|state| state.is_hydrated);

@@ -121,6 +121,8 @@ pub enum FaultKind {
     DelayedInputs,
     /// A further table is written faster than its two views can process it, until backpressure has drained their backlog.
     OverloadedViews,
+    /// One view gets a backlog of minutes, and must answer reads by skipping it.
+    LaggingView,
     /// Views start to lag, and then the coordinators reach every node but each other.
     QuorumPartition,
     /// The other two coordinators are killed or paused for longer than a table retains its history.
@@ -266,7 +268,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[CoordinatorPartition, FrontendPartition, SlowNetwork, SlowProcessor], &[Target::Ingest]);
     add_types(&[CoordinatorPartition], &[Target::Frontend, Target::UnreplicatedCompute]);
     add_types(&[IngestPartition, SlowNetwork, SlowProcessor], &[Target::CoordinatorLeader]);
-    add_types(&[KillDuringHydration, DelayedInputs, OverloadedViews], &[Target::UnreplicatedCompute]);
+    add_types(&[KillDuringHydration, DelayedInputs, OverloadedViews, LaggingView], &[Target::UnreplicatedCompute]);
     add_types(&[KillWhileIdle], &[Target::CoordinatorLeader, Target::Ingest, Target::UnreplicatedCompute]);
     add_types(&[RefusedConnections, UnacceptedConnections], &[Target::CoordinatorLeader, Target::Ingest]);
     add_types(&[DuplicateProcess, DuplicateOfPausedProcess], &Target::ALL);

@@ -70,8 +70,14 @@ fn a_range_retires_only_after_its_successors_have_hydrated() {
         assert_eq!(fixture.list_ranges(), moving_ranges);
         let range = metadata.serving_ranges.iter().find(|range| range.node == new_worker).unwrap().range;
         let partition = metadata.list_copy_partitions(range).last().unwrap();
-        let exceptions =
-            vec![FrontierException { partition, upper: 0, is_hydrated: false, is_stopped: false, hydration_lag_ms: 0 }];
+        let exceptions = vec![FrontierException {
+            partition,
+            upper: 0,
+            is_hydrated: false,
+            is_stopped: false,
+            hydration_lag_ms: 0,
+            skip_interval_ms: 0,
+        }];
         let (metadata_version, upper) = (metadata.version, Timestamp::MAX);
         let report =
             FrontierReport { metadata_version, upper, median_upper: upper, exceptions, incomplete: Vec::new() };

@@ -22,6 +22,7 @@ impl Harness {
                             is_hydrated: false,
                             is_stopped: true,
                             hydration_lag_ms: 0,
+                            skip_interval_ms: 0,
                         }),
                         false => free_bytes -= size,
                     }

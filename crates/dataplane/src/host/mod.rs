@@ -5,6 +5,7 @@ mod eviction;
 mod maintenance;
 mod replica;
 mod restoration;
+mod skip_requests;
 mod snapshot_requests;
 mod unregistered;
 
@@ -32,6 +33,7 @@ use tidemark_timeline::HoldKind;
 use tokio::sync::{Notify, Semaphore};
 
 pub(crate) use replica::{Replica, StreamHold};
+pub use skip_requests::{SkipRequests, SkipResult, SkipStore};
 pub use snapshot_requests::SnapshotRequests;
 
 use tidemark_client::ClusterView;

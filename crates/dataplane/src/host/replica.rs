@@ -14,6 +14,7 @@ use tidemark_timeline::{Compaction, Hold, HoldKind, Retention};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::skip_requests::SkipRequests;
 use super::snapshot_requests::SnapshotRequests;
 use crate::history::HistoryDirectory;
 use crate::stream::{CatchUpQueue, Fanout, StreamCursor};
@@ -56,6 +57,7 @@ pub(crate) struct Replica {
     pub is_restoring_history: AtomicBool,
     /// The times that were refused because the history is being restored.
     pub(super) requested_times: Mutex<BTreeSet<Timestamp>>,
+    pub skip_requests: Arc<SkipRequests>,
     pub snapshot_requests: Arc<SnapshotRequests>,
     /// The changes through this time leave memory whatever holds them.
     evicted_since: AtomicU64,
@@ -84,6 +86,7 @@ impl Replica {
             registered_at: Instant::now(),
             is_restoring_history: AtomicBool::new(false),
             requested_times: Mutex::default(),
+            skip_requests: Arc::default(),
             snapshot_requests: Arc::default(),
             catch_up_queue: CatchUpQueue::default(),
             evicted_since: AtomicU64::new(0),

@@ -8,7 +8,7 @@ use tidemark_protocol::history::ErrorInterval;
 use tidemark_repr::{CollectionId, PartitionId, Timestamp};
 use tidemark_store::{Partition, Selection};
 
-use super::{HostedPartition, PartitionHost, SnapshotRequests};
+use super::{HostedPartition, PartitionHost, SkipRequests, SnapshotRequests};
 
 impl PartitionHost {
     /// Writes the contents of `store` at `timestamp` to a file of the partition `id`. The spilled changes that follow
@@ -69,6 +69,11 @@ impl HostedPartition {
     /// Returns the requests of transactions for times before the start of this partition.
     pub fn get_snapshot_requests(&self) -> Arc<SnapshotRequests> {
         self.replica.snapshot_requests.clone()
+    }
+
+    /// Returns the requests for times beyond the upper of this partition.
+    pub fn get_skip_requests(&self) -> Arc<SkipRequests> {
+        self.replica.skip_requests.clone()
     }
 
     /// Lists the times for whose restoration readers have waited, ascending.

@@ -318,8 +318,9 @@ async fn finish_peek(
             Progress::Finished(outcome) => return Ok(outcome),
             Progress::Parked(peek) => match host.wait_for_replica(peek.partition).await {
                 Ok(replica) => {
-                    replica.wait_until_complete(find_required_time(&replica, timestamp, &peek)).await?;
-                    start_peek(&replica, timestamp, peek)
+                    let times = find_required_time(&replica, timestamp, &peek)..=timestamp;
+                    let readable = replica.wait_until_readable(times).await?;
+                    start_peek(&readable.replica, readable.timestamp, peek)
                 }
                 Err(refusal) => Box::pin(start_archived_peek(host, timestamp, peek, refusal)).await?,
             },

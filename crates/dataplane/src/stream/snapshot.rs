@@ -84,11 +84,13 @@ impl SnapshotQueue {
     /// Sends the `contents` at `as_of` on the stream of `task` and completes that time.
     pub async fn send_snapshot(
         &self,
-        task: StreamTask,
+        mut task: StreamTask,
         as_of: Timestamp,
         contents: SnapshotContents,
     ) -> Result<StreamTask, Refusal> {
-        task.replica.wait_until_complete(as_of).await?;
+        // The snapshot of a lagging view can come from a skip, but its changes never do.
+        let readable = task.replica.wait_until_readable(as_of..=as_of).await?;
+        let replica = std::mem::replace(&mut task.replica, readable.replica);
         let can_fail = task.stream.mfp.as_ref().is_some_and(|mfp| mfp.list_scalars().any(ScalarExpr::can_fail));
         let task = if contents == SnapshotContents::RowsAndErrors || can_fail {
             Box::pin(self.send_scanned_chunks(task, as_of, contents)).await?
@@ -101,7 +103,7 @@ impl SnapshotQueue {
         };
         let groups = smallvec![StreamGroup { ids: smallvec![task.stream.id], batches: SmallVec::new() }];
         task.stream.sender.send(&StreamResponse::Advance { lower: as_of, upper: as_of + 1, groups }).ok();
-        Ok(task)
+        Ok(StreamTask { replica, ..task })
     }
 
     async fn send_scanned_chunks(

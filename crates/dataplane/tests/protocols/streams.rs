@@ -305,8 +305,14 @@ async fn a_stream_leaves_a_replica_that_advances_but_lags() {
     let mut stream = client.open(vec![StreamSource { partition, mfp: None }], StreamStart::After { time: AS_OF });
     deployment.place_view(partition, &[1, 2]);
     hosted[1].advance_upper(1_000_001);
-    let exception =
-        FrontierException { partition, upper: 101, is_hydrated: true, is_stopped: false, hydration_lag_ms: 0 };
+    let exception = FrontierException {
+        partition,
+        upper: 101,
+        is_hydrated: true,
+        is_stopped: false,
+        hydration_lag_ms: 0,
+        skip_interval_ms: 0,
+    };
     deployment
         .summary
         .send_modify(|summary| Arc::make_mut(summary).exceptions.extend([((partition, NodeId(1)), exception)]));

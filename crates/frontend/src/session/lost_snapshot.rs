@@ -34,6 +34,11 @@ impl Session {
     /// Returns whether the statement that ended with `error` must run again. The transaction then has no snapshot.
     pub(super) fn discard_lost_snapshot(&mut self, retries: &mut SnapshotRetries, error: Option<&SqlError>) -> bool {
         let has_raised_floor = std::mem::take(&mut self.transaction.is_snapshot_before_definitions);
+        self.transaction.is_snapshot_movable = false;
+        if self.transaction.aligned_timestamp.is_some() {
+            self.discard_snapshot();
+            return true;
+        }
         // Unless it is discarded below, the client learns a result of this snapshot.
         if let Some(snapshot) = &mut self.transaction.snapshot {
             snapshot.hold.mark_transaction();
@@ -59,11 +64,15 @@ impl Session {
         if !retries.is_first_statement || !may_retry {
             return false;
         }
+        self.discard_snapshot();
+        self.timeline.raise_floor(floor);
+        true
+    }
+
+    fn discard_snapshot(&mut self) {
         self.transaction.snapshot = None;
         self.restart_work().expect("the earlier work had the same savepoints");
         self.timeline.discard_oracle_answer();
-        self.timeline.raise_floor(floor);
         metrics::counter!("tidemark_sql_snapshot_retries_total").increment(1);
-        true
     }
 }

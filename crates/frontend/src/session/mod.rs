@@ -4,6 +4,7 @@
 //! run concurrently (see [`pipeline`]). Output is sent once per `Sync` or simple query.
 
 mod admission;
+mod aligned_reads;
 mod catalog_reads;
 mod commands;
 mod computation;

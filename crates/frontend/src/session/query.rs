@@ -12,6 +12,7 @@ use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState};
 use tidemark_sql::plan::{Effect, SubscribePlan};
 
 use super::Session;
+use super::aligned_reads::wait_for_aligned_time;
 use super::computation::try_polls;
 use super::context::{SessionContext, borrow_context};
 use super::leading_reads::LeadingResults;
@@ -89,6 +90,8 @@ impl Session {
         let source = &self.prefetch.wrap_source(&self.frontend.source);
         let is_last_use = scope == ReadScope::FinalStatements && self.transaction.work.is_none();
         let inputs = queries.iter().flatten().flat_map(|(query, _)| query.get_collections()).copied();
+        let alignment = wait_for_aligned_time(&self.frontend.node.control, inputs.clone(), snapshot.timestamp);
+        let is_movable = self.transaction.is_snapshot_movable && scope != ReadScope::Historical;
         let holds = narrow_holds(&self.frontend, self.transaction.snapshot.as_mut(), &mut self.timeline, inputs);
         let mut leading = LeadingResults::default();
         let execution = async {
@@ -107,6 +110,10 @@ impl Session {
                 results = attempts => results,
                 results = early_failure, if queries.len() > 1 => results,
                 never = holds, if is_last_use => match never {},
+                timestamp = alignment, if is_movable => {
+                    self.transaction.aligned_timestamp = Some(timestamp);
+                    vec![Err(SqlError::internal("the statement must run again at an aligned timestamp"))]
+                }
             }
         };
         let outcome = self.connection.wait_for(pin!(execution)).await;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
 use tidemark_client::ReadSnapshot;
-use tidemark_repr::{CollectionId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{CollectionId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_timeline::{
     InputFrontier, Isolation, PublishedTimestamp, Selection, SelectionError, SelectionRequest, SessionFloor,
     select_timestamp,
@@ -175,6 +175,11 @@ impl Session {
         plans: impl Iterator<Item = &'a Compiled> + Clone,
         is_final: bool,
     ) -> SqlResult<StatementSnapshot> {
+        self.transaction.is_snapshot_movable = self.transaction.snapshot.is_none() && !self.transaction.has_written
+            || planted::is_active("later-statement-moves");
+        if let Some(timestamp) = self.transaction.aligned_timestamp.take() {
+            Box::pin(self.pin_aligned_snapshot(timestamp)).await?;
+        }
         if !plans.clone().any(Compiled::needs_timestamp) {
             // Such queries pin no time, and raise the floor only to the DDL that they observe.
             let catalog = match self.find_catalog() {

@@ -30,8 +30,14 @@ const ARCHIVE: tidemark_protocol::history::ArchiveStatus = tidemark_protocol::hi
     is_complete: false,
 };
 const VALUE: OracleValue = OracleValue { timestamp: 21, metadata_version: 22 };
-const EXCEPTION: FrontierException =
-    FrontierException { partition: PARTITION, upper: 23, is_hydrated: true, is_stopped: false, hydration_lag_ms: 24 };
+const EXCEPTION: FrontierException = FrontierException {
+    partition: PARTITION,
+    upper: 23,
+    is_hydrated: true,
+    is_stopped: false,
+    hydration_lag_ms: 24,
+    skip_interval_ms: 64,
+};
 
 fn build_statistics() -> ViewStatistics {
     ViewStatistics { state_bytes: 1, cpu_us: 2, input_change_count: 3, paced_us: 4, error: Some("e".into()) }

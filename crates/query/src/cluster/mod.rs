@@ -7,7 +7,7 @@
 //! 2. Otherwise the peek client sends it to a replica that has passed the timestamp.
 //! 3. Otherwise, a read by key evaluates the view's definition for those keys from its inputs, and checks
 //!    that no other row of the view fails.
-//! 4. Otherwise the peek stays parked on the worker until the view catches up or the statement ends.
+//! 4. Otherwise the peek stays parked on the worker until the view catches up or skips to its time, or the statement ends.
 //!
 //! Step 3 always races a peek, so it can only shorten a wait, and it draws on the node's budget for fallbacks. It
 //! starts at once for a view that the frontier summary lists as behind, and after the peek client's hedge delay for

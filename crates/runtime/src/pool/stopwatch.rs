@@ -1,4 +1,4 @@
-//! The CPU time of polls, for statistics. No scheduling decision depends on it.
+//! The CPU time of polls. No decision of the pool depends on it.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -28,8 +28,10 @@ impl CpuStopwatch {
         self.started_at.set(Instant::now());
     }
 
-    /// Ends the interval and returns its CPU time.
-    pub fn take_cpu_time(&self) -> Duration {
+    /// Ends the interval and returns its CPU time, which is `estimate` in a simulation.
+    #[cfg_attr(not(feature = "simulation"), expect(unused_variables))]
+    pub fn take_cpu_time(&self, estimate: Duration) -> Duration {
+        return_if_simulated!(estimate);
         let (elapsed, counted_time) = (self.started_at.get().elapsed(), self.counted_time.get());
         let total_time =
             if elapsed <= MAX_UNCHECKED_DURATION { counted_time + elapsed } else { thread::get_cpu_time() };

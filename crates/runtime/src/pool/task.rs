@@ -73,7 +73,7 @@ impl TaskControl {
         self.0.used_work.load(Ordering::Relaxed)
     }
 
-    /// Returns the CPU time of that work. It is zero in a simulation.
+    /// Returns the CPU time of that work. A simulation uses the estimate.
     pub fn get_cpu_time(&self) -> Duration {
         Duration::from_nanos(self.0.cpu_time_ns.load(Ordering::Relaxed))
     }

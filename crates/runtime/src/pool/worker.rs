@@ -132,9 +132,10 @@ impl Worker {
     /// Adds to the task's usage what it has used since the last call. `used_work` is that of the whole poll.
     fn record_usage(&self, used_work: Work) {
         let work = used_work - self.recorded_work.replace(used_work);
-        self.task.borrow().iter().for_each(|task| task.record_usage(work, self.stopwatch.take_cpu_time()));
+        let estimate = Duration::from_nanos(work);
+        self.task.borrow().iter().for_each(|task| task.record_usage(work, self.stopwatch.take_cpu_time(estimate)));
         self.unflushed_work.update(|unflushed_work| unflushed_work + work);
-        thread::simulate_cpu_time(Duration::from_nanos(work));
+        thread::simulate_cpu_time(estimate);
     }
 
     fn flush_writes(&self) {

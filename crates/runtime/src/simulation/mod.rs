@@ -91,9 +91,15 @@ fn record_event(event: impl Hash) {
     tracing::trace!(hash = *trace);
 }
 
-/// Waits for `estimate` on average. A timer cannot measure a short one, which thus becomes a rare longer wait.
+/// Occupies one of the cores of the process for `estimate` on average.
+/// A timer cannot measure a short one, which thus becomes a rare longer wait.
 pub(crate) fn spend_cpu_time(estimate: Duration) {
+    let process = Process::get_current();
+    process.record_cpu_time(estimate);
     if rand::random_bool(estimate.div_duration_f64(TIMER_RESOLUTION).min(1.0)) {
-        block_on(tokio::time::sleep(estimate));
+        block_on(async {
+            let _core = process.cores.acquire().await;
+            tokio::time::sleep(estimate).await;
+        });
     }
 }

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidemark_repr::memory::NodeMemory;
-use tokio::sync::SetOnce;
+use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::Instant;
 
-use super::{Task, block_on, get_config, network};
+use super::{CORE_COUNT, Task, block_on, get_config, network};
 
 /// A random delay.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,6 +41,8 @@ struct State {
     /// Since when `task_delay` is set, and for how long it was before.
     slowed_since: Option<Instant>,
     slowed_duration: Duration,
+    /// The estimated time of the computations on its CPU pool.
+    cpu_time: Duration,
     is_disk_full: bool,
     /// The value of each [`ProcessLocal`](crate::ProcessLocal), by its address.
     locals: BTreeMap<usize, &'static (dyn Any + Send + Sync)>,
@@ -53,6 +55,8 @@ pub struct Process {
     /// The address of its machine, which selects its links.
     pub ip: IpAddr,
     pub(super) memory: &'static NodeMemory,
+    /// The computations of all priorities take turns on these.
+    pub(super) cores: Semaphore,
     state: Mutex<State>,
     /// The exit status, or `None` for a signal.
     exit_code: SetOnce<Option<i32>>,
@@ -72,7 +76,15 @@ impl std::fmt::Debug for Process {
 impl Process {
     fn create(name: String, ip: IpAddr) -> &'static Self {
         let (state, exit_code, metrics_recorder) = Default::default();
-        Box::leak(Box::new(Self { name, ip, memory: NodeMemory::create(), state, exit_code, metrics_recorder }))
+        Box::leak(Box::new(Self {
+            name,
+            ip,
+            memory: NodeMemory::create(),
+            cores: Semaphore::new(CORE_COUNT),
+            state,
+            exit_code,
+            metrics_recorder,
+        }))
     }
 
     pub(super) fn start_client() {
@@ -162,9 +174,18 @@ impl Process {
     }
 
     /// Returns the total time for which [`Self::set_task_delay`] has made the machine slow.
-    pub(crate) fn get_slowed_duration(&self) -> Duration {
+    fn get_slowed_duration(&self) -> Duration {
         let state = self.state.lock();
         state.slowed_duration + state.slowed_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    pub(super) fn record_cpu_time(&self, duration: Duration) {
+        self.state.lock().cpu_time += duration;
+    }
+
+    /// Returns the time of its computations, plus that of all its cores while it was slowed.
+    pub(crate) fn get_cpu_time(&self) -> Duration {
+        self.get_slowed_duration() * CORE_COUNT as u32 + self.state.lock().cpu_time
     }
 
     pub(super) fn draw_task_delay(&self) -> Option<Duration> {

@@ -6,6 +6,7 @@ mod exclusion;
 mod fork;
 mod history;
 mod identity;
+mod lagging_view;
 mod operations;
 mod overload;
 mod partitions;
@@ -158,6 +159,7 @@ impl Injector<'_> {
             }
             FaultKind::DamagedSpills => self.damage_spills().await?,
             FaultKind::FullHistoryDisks => self.fill_history_disks().await?,
+            FaultKind::LaggingView => self.overload_one_view().await?,
             FaultKind::OverloadedViews => self.overload_views().await?,
             FaultKind::Repartition => self.repartition_views().await?,
             FaultKind::RegainedLeadership => self.rotate_leadership().await?,

@@ -17,7 +17,7 @@ const ROW_DURATION: Duration = Duration::from_millis(30);
 /// A query of this duration is long compared with its round trips.
 const CALIBRATION_DURATION: Duration = Duration::from_millis(500);
 /// It selects one step of each row. The simulator charges a call for the size of its argument, and so needs little real time.
-const EXPENSIVE_JOIN: &str =
+pub(super) const EXPENSIVE_JOIN: &str =
     "generate_series(0, cost) step WHERE octet_length(repeat('x', 30000 + least(step, 1))) = 30000";
 /// The pause of each writer. It keeps the overload to a few times the capacity.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(150);
@@ -32,7 +32,7 @@ const THROTTLES_SQL: &str = "SELECT count(*) FROM tidemark.throttles WHERE name 
 
 impl Injector<'_> {
     /// Returns the `cost` with which [`EXPENSIVE_JOIN`] takes [`ROW_DURATION`] on this platform.
-    async fn calibrate_cost(&self) -> anyhow::Result<u32> {
+    pub(super) async fn calibrate_cost(&self) -> anyhow::Result<u32> {
         let (connection, mut cost) = (self.workload.connect(0, RECOVERY_TIMEOUT).await?, 4096);
         loop {
             let started_at = Instant::now();
