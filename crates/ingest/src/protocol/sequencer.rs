@@ -471,8 +471,9 @@ impl<Responder> Sequencer<Responder> {
     fn finish_transaction(&mut self, id: TransactionId, response: &WriteResponse) {
         if let Some(transaction) = self.transactions.remove(&id) {
             self.pending.remove_transaction(id);
-            // After `Aborted`, the client commits the same stage under another identifier.
-            if let Some(stage) = transaction.stage.filter(|_| *response != WriteResponse::Aborted) {
+            // The client then commits the same stage under another identifier.
+            let is_retried = matches!(response, WriteResponse::Aborted | WriteResponse::CatalogChanged);
+            if let Some(stage) = transaction.stage.filter(|_| !is_retried) {
                 self.staged_keys.remove_stage(stage);
             }
             self.release_bytes(transaction.phase, transaction.byte_size);
