@@ -24,6 +24,30 @@ pub struct ColumnBatch {
 }
 
 impl ColumnBatch {
+    /// Creates a batch without errors.
+    ///
+    /// # Panics
+    ///
+    /// If a column does not have one value for each of `diffs`.
+    #[inline]
+    pub fn from_columns(columns: Vec<Column>, diffs: Vec<Diff>) -> Self {
+        let mut batch = Self { arity: columns.len(), columns, diffs, errors: Vec::new() };
+        batch.extend_with(0, |_, _| {});
+        batch
+    }
+
+    /// Inserts a column of NULLs before the column at `index`.
+    pub fn insert_null_column(&mut self, index: usize) {
+        self.columns.insert(index, Column::new_null(self.diffs.len()));
+        self.arity += 1;
+    }
+
+    /// Returns the total size of the values in encoded columns.
+    #[inline]
+    pub fn count_encoded_bytes(&self) -> usize {
+        self.get_columns().iter().map(Column::get_encoded_size).sum()
+    }
+
     /// Returns the number of rows.
     #[inline]
     pub fn get_row_count(&self) -> usize {

@@ -40,6 +40,53 @@ pub struct Column {
 }
 
 impl Column {
+    /// Creates a column of `row_count` NULLs, which needs no memory.
+    #[inline]
+    pub fn new_null(row_count: usize) -> Self {
+        Self { row_count, ..Self::default() }
+    }
+
+    /// Creates a column without NULLs from the values of the 64-bit `column_type`.
+    #[inline]
+    pub fn from_words(column_type: ColumnType, words: Vec<i64>) -> Self {
+        assert!(column_type.get_layout() == Layout::Fixed64, "{column_type:?} does not have 64 bits");
+        Self { column_type, row_count: words.len(), words, ..Self::default() }
+    }
+
+    /// Returns a copy of the selected values.
+    #[inline]
+    #[must_use]
+    pub fn gather_rows(&self, selection: Selection<'_>) -> Self {
+        let mut column = Self::default();
+        column.extend_from(self, selection);
+        column
+    }
+
+    /// Makes room for `row_count` more values of 64 bits.
+    #[inline]
+    pub fn reserve_rows(&mut self, row_count: usize) {
+        self.words.reserve(row_count);
+    }
+
+    /// Returns whether any value is NULL.
+    #[inline]
+    pub fn has_nulls(&self) -> bool {
+        self.get_nulls().map_or(self.row_count > 0, |nulls| !nulls.is_empty())
+    }
+
+    /// Returns whether the values of two rows have the same encoding, unlike `1.0` and `1.00`.
+    #[inline(always)]
+    pub fn are_values_identical(&self, left_row: usize, right_row: usize) -> bool {
+        let are_nulls_equal = self.nulls.contains(left_row) == self.nulls.contains(right_row);
+        are_nulls_equal
+            && match self.column_type.get_layout() {
+                Layout::Null => true,
+                Layout::Fixed64 => self.words[left_row] == self.words[right_row],
+                Layout::Fixed128 => self.words.as_chunks::<2>().0[left_row] == self.words.as_chunks().0[right_row],
+                Layout::Encoded => self.get_encoded(left_row) == self.get_encoded(right_row),
+            }
+    }
+
     /// Returns the number of values.
     #[inline]
     pub fn len(&self) -> usize {
@@ -89,6 +136,16 @@ impl Column {
         self.get_nulls().is_none_or(|nulls| nulls.contains(row))
     }
 
+    /// Returns whether the value of `row` is TRUE.
+    #[inline(always)]
+    pub fn is_true(&self, row: usize) -> bool {
+        match self.column_type {
+            ColumnType::Bool => self.words[row] != 0,
+            ColumnType::Encoded => self.get_encoded(row).get_datum(0).is_true(),
+            _ => false,
+        }
+    }
+
     /// Returns the value of `row`.
     #[inline(always)]
     pub fn get_datum(&self, row: usize) -> Datum<'_> {
@@ -129,16 +186,14 @@ impl Column {
         match self.column_type {
             ColumnType::Encoded => packer.push_row(self.get_encoded(row)),
             ColumnType::Int if !self.nulls.contains(row) => packer.push(Datum::Int(self.words[row])),
-            ColumnType::Numeric64(scale) if let Some(value) = self.get_numeric64(row, scale) => {
-                packer.push(Datum::Numeric(value));
-            }
+            ColumnType::Numeric64(scale) if !self.nulls.contains(row) => packer.push_decimal(self.words[row], scale),
             _ => packer.push(self.get_datum(row)),
         }
     }
 
     /// Returns the value of `row` in an encoded column.
     #[inline(always)]
-    pub(crate) fn get_encoded(&self, row: usize) -> &RowRef {
+    pub fn get_encoded(&self, row: usize) -> &RowRef {
         self.slice_encoded(row, row + 1)
     }
 
@@ -155,7 +210,7 @@ impl Column {
 
     /// Returns the total size of the encoded values.
     #[inline(always)]
-    pub(crate) fn get_encoded_size(&self) -> usize {
+    pub fn get_encoded_size(&self) -> usize {
         self.encoded.as_row().as_bytes().len()
     }
 
@@ -185,6 +240,17 @@ impl Column {
             self.row_count += 1;
         } else {
             self.push_any_datum(datum);
+        }
+    }
+
+    /// Appends the value of the 64-bit `column_type` whose bits are `word`.
+    #[inline(always)]
+    pub fn push_word(&mut self, column_type: ColumnType, word: i64) {
+        if column_type == self.column_type {
+            self.words.push(word);
+            self.row_count += 1;
+        } else {
+            self.push_any_datum(column_type.build_datum(word.into()));
         }
     }
 
@@ -282,7 +348,12 @@ impl Column {
                 self.encoded.push_row(source.slice_encoded(start, end));
             }
             (Layout::Encoded, Selection::Indexes(_)) => {
-                return selection.iter().for_each(|row| self.push_encoded(source.get_encoded(row)));
+                let measure_value = |row| source.get_offset(row + 1) - source.get_offset(row);
+                self.encoded.reserve_bytes(selection.iter().map(measure_value).sum());
+                self.words.extend(selection.iter().map(|row| {
+                    self.encoded.push_row(source.get_encoded(row));
+                    self.encoded.as_row().as_bytes().len() as i64
+                }));
             }
         }
         source.nulls.visit_selected(selection, |position| self.nulls.insert(first_row + position));

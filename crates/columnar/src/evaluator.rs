@@ -1,7 +1,7 @@
 //! Execution of an [`Mfp`] on a batch.
 //!
 //! [Kernels](crate::predicate) filter first. The row evaluator runs the other predicates and the map expressions on the
-//! remaining rows, unless [calls](crate::calls) compute them a column at a time. The projected input columns are gathered.
+//! remaining rows, unless a [program](crate::program) computes them a column at a time. The projected input columns are gathered.
 //!
 //! **Invariant:** each row has the result or the error of [`MfpEvaluator::evaluate_datums`]. A row that any predicate
 //! rejects raises no error, so a predicate that cannot fail may run first. Kernels read no mapped column, so the other
@@ -12,10 +12,12 @@ use std::convert::identity;
 use tidemark_expr::{Mfp, MfpEvaluator};
 use tidemark_repr::limits::MAX_ROW_BYTES;
 use tidemark_repr::work::{Work, charge_rows, charge_work, estimate_row_work};
-use tidemark_repr::{Datum, DatumBuffer, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Datum, DatumBuffer, SqlError, SqlResult, SqlState, WorkingSet};
 
-use crate::calls::CallProgram;
+use crate::expression::MAX_COMPUTED_BYTES;
+use crate::packed_rows::MAX_FIXED_VALUE_BYTES;
 use crate::predicate::{Predicate, TRUE};
+use crate::program::ColumnProgram;
 use crate::rows::decode_value;
 use crate::{Column, ColumnBatch, ColumnType, Selection};
 
@@ -23,8 +25,6 @@ use crate::{Column, ColumnBatch, ColumnType, Selection};
 const MAX_STEP_ROWS: usize = 2048;
 /// The size of the copied values, or of the computed ones, after which a step ends.
 const MAX_STEP_BYTES: usize = 1 << 20;
-/// The size of the longest encoding of a fixed-width value, which is a numeric.
-const MAX_FIXED_VALUE_BYTES: usize = 18;
 
 /// A compiled [`Mfp`] with its scratch buffers.
 ///
@@ -48,10 +48,11 @@ pub struct BatchEvaluator {
     input_columns: Vec<usize>,
     kernels: Vec<Predicate>,
     /// Has the predicates without a kernel, and projects the mapped output columns.
-    residual: MfpEvaluator,
+    residual: Box<MfpEvaluator>,
+    has_residual: bool,
     residual_columns: Vec<usize>,
     /// A faster form of `residual`, if it has one.
-    calls: Option<CallProgram>,
+    program: Option<ColumnProgram>,
     datums: DatumBuffer,
     truths: Vec<u8>,
     accepted_rows: Vec<u32>,
@@ -74,13 +75,19 @@ impl BatchEvaluator {
             mfp,
             kernels,
             residual_columns: Vec::from_iter(residual.list_input_columns()),
-            calls: CallProgram::compile_mfp(&residual),
-            residual: MfpEvaluator::new(residual),
+            program: ColumnProgram::compile_mfp(&residual),
+            has_residual: !residual.predicates.is_empty() || !residual.projection.is_empty(),
+            residual: Box::new(MfpEvaluator::new(residual)),
             datums: DatumBuffer::default(),
             truths: Vec::new(),
             accepted_rows: Vec::new(),
             failed_rows: Vec::new(),
         }
+    }
+
+    /// Returns what it evaluates.
+    pub fn get_mfp(&self) -> &Mfp {
+        &self.mfp
     }
 
     /// Transforms a prefix of `selection`, whose indexes must be strictly ascending, and returns the rest.
@@ -114,6 +121,19 @@ impl BatchEvaluator {
             output.push_error(error.clone(), input.get_diffs()[*row as usize]);
         }
         selection.split_at(row_count).1
+    }
+
+    /// Adds the heap memory that every step reads.
+    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_buffer(&self.input_columns);
+        working_set.add_buffer(&self.mfp.projection);
+        self.kernels.iter().for_each(|kernel| kernel.list_working_set(working_set));
+        self.program.iter().for_each(|program| program.list_working_set(working_set));
+    }
+
+    /// Frees the buffers of the last step, for a caller with so many evaluators that they would not stay in the cache.
+    pub fn release_buffers(&mut self) {
+        (self.truths, self.accepted_rows, self.failed_rows) = Default::default();
     }
 
     /// Returns the index in the input of each row that the last step appended.
@@ -155,10 +175,10 @@ impl BatchEvaluator {
         self.failed_rows.clear();
         self.apply_kernels(input, step);
         let (mut next_row, copied_bytes) = self.limit_copied_bytes(input);
-        let Mfp { predicates, projection, .. } = self.residual.get_mfp();
         let max_copied_row_bytes = copied_bytes + MAX_FIXED_VALUE_BYTES * output.len();
-        let has_residual = !predicates.is_empty() || !projection.is_empty();
-        if max_copied_row_bytes > MAX_ROW_BYTES || has_residual && !self.try_apply_calls(input, output) {
+        if max_copied_row_bytes + MAX_COMPUTED_BYTES > MAX_ROW_BYTES
+            || self.has_residual && !self.try_apply_program(input, output)
+        {
             next_row = self.apply_residual(input, max_copied_row_bytes, output).or(next_row);
         }
         let accepted = match self.accepted_rows[..] {
@@ -221,11 +241,11 @@ impl BatchEvaluator {
         (self.accepted_rows.drain(row_count..).next(), byte_count)
     }
 
-    /// Appends the mapped output columns of the accepted rows, or returns `false` if they need the row evaluator.
-    fn try_apply_calls(&mut self, input: &[Column], output: &mut [Column]) -> bool {
+    /// Filters the accepted rows and appends their mapped output columns, or returns `false` if they need the row evaluator.
+    fn try_apply_program(&mut self, input: &[Column], output: &mut [Column]) -> bool {
         let mapped = output.iter_mut().zip(&self.mfp.projection).filter(|(_, index)| **index >= self.mfp.input_arity);
         let mapped = mapped.map(|(column, _)| column);
-        self.calls.as_mut().is_some_and(|calls| calls.try_evaluate_rows(input, &self.accepted_rows, mapped))
+        self.program.as_mut().is_some_and(|program| program.try_evaluate_rows(input, &mut self.accepted_rows, mapped))
     }
 
     /// Runs the row evaluator on the accepted rows until the results reach `MAX_STEP_BYTES`, and appends the mapped output

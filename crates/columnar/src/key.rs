@@ -27,6 +27,13 @@ impl KeyHasher {
         datums.into_iter().fold(0, |hash, datum| self.mix_datum(hash, datum))
     }
 
+    /// Returns that hash for each of the `row_count` rows of `columns`.
+    pub fn hash_columns(&mut self, columns: &[&Column], row_count: usize) -> Vec<u64> {
+        let mut hashes = vec![0; row_count];
+        columns.iter().for_each(|column| self.mix_column(column, (0..row_count).into(), &mut hashes));
+        hashes
+    }
+
     #[inline(always)]
     fn mix_word(&self, hash: u64, word: i64) -> u64 {
         self.state.hash_one((word, hash))

@@ -6,6 +6,7 @@
 //! | [`ColumnBatch`] | Columns, diffs and errors. It converts from and to a [`RowBatch`](tidemark_repr::RowBatch) |
 //! | [`Selection`] | The rows that an operation reads, so that consumers share one batch without copying it |
 //! | [`KeyColumns`] | Hashes, equality and partitions of keys |
+//! | [`PackedRows`] | Some columns of a batch as encoded rows, which is how operators store them |
 //! | [`stream`] | The encoding of batches between nodes |
 //! | [`BatchEvaluator`] | Map, filter and project |
 //!
@@ -35,14 +36,17 @@
 #![forbid(unsafe_code)]
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod arithmetic;
 mod batch;
 mod bitmap;
-mod calls;
 mod column;
 mod column_type;
 mod evaluator;
+mod expression;
 mod key;
+mod packed_rows;
 mod predicate;
+mod program;
 mod rows;
 mod selection;
 pub mod stream;
@@ -53,4 +57,5 @@ pub use column::Column;
 pub use column_type::ColumnType;
 pub use evaluator::BatchEvaluator;
 pub use key::{KeyColumns, KeyHasher};
+pub use packed_rows::PackedRows;
 pub use selection::Selection;

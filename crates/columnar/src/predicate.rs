@@ -2,14 +2,16 @@
 //!
 //! A truth value is a byte with FALSE < NULL < TRUE, so `AND` is the minimum, `OR` the maximum and `NOT` a subtraction.
 
+use std::borrow::Borrow;
+
 use tidemark_expr::{Comparison, Function, ScalarExpr};
 use tidemark_repr::work::{COMPARISON_WORK, Work, charge_work};
-use tidemark_repr::{Datum, Row};
+use tidemark_repr::{Datum, Row, WorkingSet};
 
 use crate::{Column, ColumnType, Selection};
 
 const FALSE: u8 = 0;
-const NULL: u8 = 1;
+pub(crate) const NULL: u8 = 1;
 pub(crate) const TRUE: u8 = 2;
 
 /// A predicate that is evaluated a column at a time. Each `usize` is the index of an input column.
@@ -66,21 +68,32 @@ impl Predicate {
         }
     }
 
+    pub(crate) fn list_working_set(&self, working_set: &mut WorkingSet) {
+        working_set.add_value(self);
+        match self {
+            Self::Unary(_, operand) => operand.list_working_set(working_set),
+            Self::And(operands) | Self::Or(operands) => {
+                operands.iter().for_each(|operand| operand.list_working_set(working_set))
+            }
+            _ => {}
+        }
+    }
+
     /// Appends the truth value of each selected row to `stack`, whose end also holds the values of operands meanwhile.
-    pub(crate) fn evaluate_rows(&self, columns: &[Column], selection: Selection<'_>, stack: &mut Vec<u8>) {
+    pub(crate) fn evaluate_rows(&self, columns: &[impl Borrow<Column>], selection: Selection<'_>, stack: &mut Vec<u8>) {
         charge_work(COMPARISON_WORK * selection.len() as Work);
         let (start, rows) = (stack.len(), selection.iter());
         match self {
-            Self::Column(index) => stack.extend(rows.map(|row| convert_datum(columns[*index].get_datum(row)))),
-            Self::IsNull(index) => stack.extend(rows.map(|row| convert_bool(columns[*index].is_null(row)))),
+            Self::Column(index) => stack.extend(rows.map(|row| convert_datum(columns[*index].borrow().get_datum(row)))),
+            Self::IsNull(index) => stack.extend(rows.map(|row| convert_bool(columns[*index].borrow().is_null(row)))),
             Self::CompareLiteral(comparison, index, literal) => {
-                compare_literal(*comparison, &columns[*index], literal, selection, stack);
-                columns[*index].nulls.visit_selected(selection, |position| stack[start + position] = NULL);
+                compare_literal(*comparison, columns[*index].borrow(), literal, selection, stack);
+                columns[*index].borrow().nulls.visit_selected(selection, |position| stack[start + position] = NULL);
             }
             Self::CompareColumns(comparison, left, right) => {
-                compare_columns(*comparison, &columns[*left], &columns[*right], selection, stack);
+                compare_columns(*comparison, columns[*left].borrow(), columns[*right].borrow(), selection, stack);
                 for index in [left, right] {
-                    columns[*index].nulls.visit_selected(selection, |position| stack[start + position] = NULL);
+                    columns[*index].borrow().nulls.visit_selected(selection, |position| stack[start + position] = NULL);
                 }
             }
             Self::Unary(results, operand) => {
@@ -97,7 +110,7 @@ fn fold_operands(
     operands: &[Predicate],
     identity: u8,
     combine: impl Fn(u8, u8) -> u8,
-    columns: &[Column],
+    columns: &[impl Borrow<Column>],
     selection: Selection<'_>,
     stack: &mut Vec<u8>,
 ) {
@@ -145,7 +158,12 @@ fn compare_literal(
     let datum = literal.get_datum(0);
     let Some(bound) = convert_literal(datum, column.get_type()) else {
         let mut value = Datum::Null;
+        let is_text_equality = matches!(comparison, Comparison::Eq | Comparison::NotEq)
+            && matches!((datum, column.get_type()), (Datum::Text(_), ColumnType::Encoded));
         return output.extend(selection.iter().map(|row| {
+            if is_text_equality && column.get_encoded(row).iter().is_next_text() {
+                return convert_bool((*column.get_encoded(row) == **literal) == (comparison == Comparison::Eq));
+            }
             column.load_datum(row, &mut value);
             convert_datum(comparison.apply(&value, &datum))
         }));

@@ -7,6 +7,22 @@ use tidemark_repr::{Datums, Diff, RowBatch, RowBatchBuilder, RowPacker, RowRef};
 
 use crate::{Column, ColumnBatch, ColumnType, Selection};
 
+/// The rows that are decoded together, a column at a time. The offset of a value depends on the tag before it, so only
+/// the values of different rows can overlap in the processor.
+const MAX_CURSOR_COUNT: usize = 60;
+
+/// The first value of an encoded column is the estimate for the others, up to this size.
+const MAX_RESERVED_VALUE_BYTES: usize = 128;
+
+impl Column {
+    /// Consumes the next value of each of `cursors`. One that has ended gives NULL.
+    pub fn decode_values(cursors: &mut [Datums<'_>]) -> Self {
+        let mut column = Self::default();
+        decode_column(cursors, &mut column, Self::push_nulls);
+        column
+    }
+}
+
 impl ColumnBatch {
     /// Decodes all columns of `rows`. In a loop, [`decode_rows`](Self::decode_rows) saves a pass and the allocations.
     pub fn from_rows(rows: &RowBatch) -> Self {
@@ -31,13 +47,23 @@ impl ColumnBatch {
     /// ```
     pub fn decode_rows<'a>(&mut self, rows: impl IntoIterator<Item = (&'a RowRef, Diff)>, is_needed: &[bool]) {
         let decoded_arity = is_needed.iter().rposition(|is_needed| *is_needed).map_or(0, |index| index + 1);
+        let (mut rows, mut cursors) = (rows.into_iter().peekable(), Vec::with_capacity(MAX_CURSOR_COUNT));
         self.extend_with(is_needed.len(), |columns, diffs| {
-            for (row, diff) in rows {
-                let mut cursor = row.iter();
-                for (column, is_needed) in columns.iter_mut().zip(&is_needed[..decoded_arity]) {
-                    if *is_needed { decode_value(&mut cursor, column) } else { cursor.skip_columns(1) }
+            while rows.peek().is_some() {
+                let mut group_diffs = [0; MAX_CURSOR_COUNT];
+                cursors.clear();
+                for (target, (row, diff)) in group_diffs.iter_mut().zip(&mut rows) {
+                    cursors.push(row.iter());
+                    *target = diff;
                 }
-                diffs.push(diff);
+                diffs.extend_from_slice(&group_diffs[..cursors.len()]);
+                for (column, is_needed) in columns.iter_mut().zip(&is_needed[..decoded_arity]) {
+                    if *is_needed {
+                        decode_column(&mut cursors, column, Column::push_missing);
+                    } else {
+                        cursors.iter_mut().for_each(|cursor| cursor.skip_columns(1));
+                    }
+                }
             }
             for column in columns.iter_mut().filter(|column| column.len() < diffs.len()) {
                 column.push_nulls(diffs.len() - column.len());
@@ -70,6 +96,47 @@ impl ColumnBatch {
         }
         packer.as_row()
     }
+}
+
+/// Moves the next value of each of `cursors` to `column`, and calls `pad_column` for one that has ended.
+fn decode_column(mut cursors: &mut [Datums<'_>], column: &mut Column, pad_column: fn(&mut Column, usize)) {
+    column.reserve_rows(cursors.len());
+    while let Some((cursor, rest)) = cursors.split_first_mut() {
+        if cursor.as_row().is_empty() {
+            pad_column(column, 1);
+        } else {
+            decode_value(cursor, column);
+        }
+        let decoded_count = match column.column_type {
+            ColumnType::Int => decode_words(rest, column, Datums::next_integer),
+            ColumnType::Numeric64(scale) => decode_words(rest, column, |cursor| cursor.next_decimal(scale)),
+            ColumnType::Encoded if column.len() == 1 => {
+                column.encoded.reserve_bytes(
+                    column.get_encoded_size().min(MAX_RESERVED_VALUE_BYTES) * (rest.len() + rest.len() / 4),
+                );
+                0
+            }
+            _ => 0,
+        };
+        cursors = &mut rest[decoded_count..];
+    }
+}
+
+/// Appends words until `read_word` refuses a value, and returns their number.
+#[inline(always)]
+fn decode_words<'a>(
+    cursors: &mut [Datums<'a>],
+    column: &mut Column,
+    read_word: impl Fn(&mut Datums<'a>) -> Option<i64>,
+) -> usize {
+    // The length of a local vector stays in a register.
+    let mut words = std::mem::take(&mut column.words);
+    for cursor in cursors {
+        let Some(word) = read_word(cursor) else { break };
+        words.push(word);
+    }
+    column.words = words;
+    column.words.len() - std::mem::replace(&mut column.row_count, column.words.len())
 }
 
 /// Moves the next value of `cursor` to `column`.

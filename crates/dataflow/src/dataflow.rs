@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use tidemark_columnar::ColumnBatch;
+use tidemark_columnar::{ColumnBatch, Selection};
 use tidemark_expr::{Mfp, RelationExpr};
-use tidemark_repr::memory::{MemoryAccount, MemoryKind};
-use tidemark_repr::{CollectionId, RowBatch, SqlResult, Timestamp, UpdateBatch, WorkingSet};
+use tidemark_repr::memory::{BlockCacheScope, MemoryAccount, MemoryKind};
+use tidemark_repr::{
+    CollectionId, Diff, RowBatch, RowBatchBuilder, SqlError, SqlResult, Timestamp, UpdateBatch, WorkingSet,
+};
 
 use crate::builder::GraphBuilder;
-use crate::consolidation::take_consolidated;
-use crate::graph::{Edge, Limits, Node, Output, Step};
+use crate::graph::{BATCH_BYTES, Consumers, Edge, Limits, Node, Output, Step};
 use crate::operator::{ShardExecutor, Sharding};
 
 /// An input of a [`Dataflow`].
@@ -67,10 +68,11 @@ impl SourceBatch for (Timestamp, ColumnBatch) {
 pub struct Dataflow {
     sources: Vec<Source>,
     /// The consumers of each source.
-    inputs: Vec<Vec<Edge>>,
+    inputs: Vec<Consumers>,
     nodes: Vec<Node>,
     step: Step,
-    is_result_consolidated: bool,
+    /// The index of the last source with input, and its rows that wait for more. Each partition sends its own batch.
+    pending_input: (usize, RowBatchBuilder),
     /// Whether the only input batch of a timestamp is also its output.
     passes_batches: bool,
     working_set: WorkingSet,
@@ -100,12 +102,14 @@ impl Dataflow {
     fn build(kind: MemoryKind, build_graph: impl FnOnce() -> SqlResult<GraphBuilder>) -> SqlResult<Self> {
         let memory = Arc::new(MemoryAccount::new(kind));
         let builder = memory.charge_allocations(build_graph)?;
+        let mut step = Step::new(memory.clone());
+        step.rows.repetition = builder.result_repetition;
         Ok(Self {
             sources: builder.sources,
             inputs: builder.inputs,
             nodes: builder.nodes,
-            step: Step::new(memory.clone()),
-            is_result_consolidated: builder.is_result_consolidated,
+            step,
+            pending_input: Default::default(),
             passes_batches: false,
             working_set: WorkingSet::default(),
             memory,
@@ -128,7 +132,7 @@ impl Dataflow {
     /// source, [`Dataflow::advance_to`] then passes on the only batch of a timestamp without reading its rows.
     pub fn skip_consolidation_of_single_batches(&mut self) {
         self.passes_batches =
-            self.nodes.is_empty() && matches!(&self.inputs[..], [edges] if matches!(edges[..], [Edge::Result]));
+            self.nodes.is_empty() && matches!(&self.inputs[..], [input] if matches!(input.edges[..], [Edge::Result]));
     }
 
     /// Passes the output rows of the next step to `emit` in chunks while they are computed; the step
@@ -136,7 +140,7 @@ impl Dataflow {
     /// current memory limit applies to the sum of the chunks.
     pub fn stream_next_step(&mut self, mut emit: impl FnMut(RowBatch) + Send + 'static) {
         let (limits, mut output_bytes) = (self.step.limits.clone(), 0);
-        self.step.sink = Some(Box::new(move |rows| {
+        self.step.rows.sink = Some(Box::new(move |rows| {
             output_bytes += rows.get_byte_size();
             limits.check_usage(output_bytes).map(|()| emit(rows))
         }));
@@ -147,44 +151,81 @@ impl Dataflow {
         &self.sources
     }
 
-    /// Processes one `batch` of the source at `source_index`. The batch need not be consolidated.
+    /// Adds one `batch` of the source at `source_index` to the step. The batch need not be consolidated.
     pub fn push(&mut self, source_index: usize, batch: &UpdateBatch) -> SqlResult<()> {
-        let _scope = self.memory.enter();
-        self.step.timestamp = batch.timestamp;
-        let mut output = Output {
-            consumers: &self.inputs[source_index],
-            nodes: &mut self.nodes,
-            first_node_index: 0,
-            step: &mut self.step,
-        };
-        for (error, diff) in &batch.errors {
-            output.emit_error(error.clone(), *diff)?;
-        }
-        for (row, diff) in batch.rows.iter().filter(|(_, diff)| *diff != 0) {
-            output.emit_row(row, diff)?;
-        }
-        Ok(())
+        self.push_input(source_index, batch.timestamp, &batch.errors, |pending, output| {
+            if batch.rows.get_byte_size() < BATCH_BYTES {
+                pending.push_batch(&batch.rows);
+            } else {
+                emit_source_rows(&batch.rows, output)?;
+            }
+            if pending.get_byte_size() < BATCH_BYTES {
+                Ok(())
+            } else {
+                emit_source_rows(&std::mem::take(pending).finish(), output)
+            }
+        })
     }
 
     /// Like [`Dataflow::push`] for columns. A `batch` with rows has the arity of the source, and no missing values.
     pub fn push_columns(&mut self, source_index: usize, timestamp: Timestamp, batch: &ColumnBatch) -> SqlResult<()> {
-        self.push(source_index, &UpdateBatch { timestamp, rows: batch.to_rows(), errors: batch.get_errors().to_vec() })
+        self.push_input(source_index, timestamp, batch.get_errors(), |_, output| {
+            let diffs = batch.get_diffs();
+            let list_changed_rows = || Vec::from_iter((0..diffs.len() as u32).filter(|row| diffs[*row as usize] != 0));
+            let changed_rows = diffs.contains(&0).then(list_changed_rows);
+            let rows = changed_rows.as_deref().map_or(batch.select_all(), Selection::Indexes);
+            batch.split_by_bytes(rows, BATCH_BYTES).try_for_each(|rows| {
+                if rows.len() == diffs.len() {
+                    return output.emit_batch(batch);
+                }
+                let mut part = ColumnBatch::default();
+                part.extend_from(batch, rows);
+                output.emit_batch(&part)
+            })
+        })
+    }
+
+    /// Calls `push_rows` with the pending rows and the consumers of the source at `source_index`.
+    fn push_input(
+        &mut self,
+        source_index: usize,
+        timestamp: Timestamp,
+        errors: &[(SqlError, Diff)],
+        push_rows: impl FnOnce(&mut RowBatchBuilder, &mut Output) -> SqlResult<()>,
+    ) -> SqlResult<()> {
+        if source_index != self.pending_input.0 {
+            self.emit_pending_input()?;
+        }
+        let _scopes = (self.memory.enter(), BlockCacheScope::enter());
+        (self.step.timestamp, self.pending_input.0) = (timestamp, source_index);
+        let consumers = &mut self.inputs[source_index];
+        let mut output = Output { consumers, nodes: &mut self.nodes, first_node_index: 0, step: &mut self.step };
+        output.emit_errors(errors)?;
+        push_rows(&mut self.pending_input.1, &mut output)
+    }
+
+    fn emit_pending_input(&mut self) -> SqlResult<()> {
+        if self.pending_input.1.is_empty() {
+            return Ok(());
+        }
+        self.push_input(self.pending_input.0, self.step.timestamp, &[], |pending, output| {
+            emit_source_rows(&std::mem::take(pending).finish(), output)
+        })
     }
 
     /// Completes `timestamp` and returns the changes of the result, with one entry per row in no
     /// particular order.
     pub fn step(&mut self, timestamp: Timestamp) -> SqlResult<UpdateBatch> {
+        let _scope = BlockCacheScope::enter();
+        self.emit_pending_input()?;
         self.step.timestamp = timestamp;
-        let node_count = self.nodes.len();
-        let mut output = Output { consumers: &[], nodes: &mut self.nodes, first_node_index: 0, step: &mut self.step };
+        let (node_count, consumers) = (self.nodes.len(), &mut Consumers::new(0));
+        let mut output = Output { consumers, nodes: &mut self.nodes, first_node_index: 0, step: &mut self.step };
         self.memory.charge_allocations(|| (0..node_count).try_for_each(|node_index| output.flush_node(node_index)))?;
-        self.step.sink = None;
         self.step.limits.check_usage(self.get_state_bytes())?;
         let mut errors = std::mem::take(&mut self.step.errors).into_iter().collect();
         tidemark_repr::consolidate(&mut errors);
-        let rows =
-            if self.is_result_consolidated { self.step.rows.finish() } else { take_consolidated(&mut self.step.rows) };
-        Ok(UpdateBatch { timestamp, rows, errors })
+        Ok(UpdateBatch { timestamp, rows: self.step.rows.finish_step(), errors })
     }
 
     /// Returns the next timestamp at which a temporal filter changes the result. The caller must
@@ -242,14 +283,11 @@ impl Dataflow {
     fn prefetch_operators(&mut self) {
         self.working_set.prefetch_memory(|working_set| {
             working_set.add_value(&self.inputs[..]);
-            self.inputs.iter().for_each(|consumers| working_set.add_buffer(consumers));
             working_set.add_value(&self.nodes[..]);
             for node in &self.nodes {
                 working_set.add_value(&*node.operator);
-                working_set.add_buffer(&node.consumers);
                 node.operator.list_working_set(working_set);
             }
-            self.step.rows.list_working_set(working_set);
         });
     }
 
@@ -267,6 +305,13 @@ impl Dataflow {
     pub fn set_collection(&self, collection: CollectionId) {
         self.memory.set_collection(collection);
     }
+}
+
+fn emit_source_rows(rows: &RowBatch, output: &mut Output) -> SqlResult<()> {
+    if output.is_result() && rows.iter().all(|(_, diff)| diff != 0) {
+        return output.emit_rows(rows);
+    }
+    output.decode_and_emit(rows.iter().filter(|(_, diff)| *diff != 0), rows.len())
 }
 
 /// Evaluates only the root operator of `node` once, with `inputs` in place of its direct inputs.

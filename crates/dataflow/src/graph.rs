@@ -1,14 +1,20 @@
-//! The operator graph, and how rows move through it.
+//! The operator graph, and how batches move through it.
 //!
-//! Nodes are stored in topological order. An operator passes each output row to its consumers by a
-//! direct call, so no row is buffered between operators. A step ends by flushing the nodes in
-//! order; each is flushed after all its producers, so its input is complete by then.
+//! Nodes are stored in topological order. An operator passes each output batch to its consumers by a direct call, so
+//! at most one batch exists per node. A step ends by flushing the nodes in order; each is flushed after all its
+//! producers, so its input is complete by then.
 //!
-//! Each row that crosses an edge is [charged](tidemark_repr::work), so a step can be suspended or cancelled between any
-//! two. An operator charges only for loops that may emit nothing.
+//! A batch on an edge has rows, and no zero diff or missing value. A column that no consumer needs has arbitrary values.
+//! Batches are allocated for each call: the [block cache](tidemark_repr::memory::BlockCacheScope) returns what the previous
+//! view has just freed, whereas a buffer of each operator would have left the cache since the last cut.
+//!
+//! Each batch that crosses an edge is [charged](tidemark_repr::work), so a step can be suspended or cancelled between
+//! any two. An operator charges only for loops that may emit nothing.
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+use tidemark_columnar::{Column, ColumnBatch};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::limits::RowCount;
 use tidemark_repr::memory::MemoryAccount;
@@ -17,14 +23,14 @@ use tidemark_repr::{
     Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp, WorkingSet,
 };
 
-/// The number of rows that a node receives between two checks of the [`Limits`].
-const LIMIT_CHECK_INTERVAL: u32 = 1024;
+use crate::result::ResultRows;
 
-/// The size from which the rows of a [`Step`] are passed to its [`ChunkSink`].
-pub(crate) const CHUNK_BYTES: usize = 64 << 10;
+/// The rows after which an operator emits its batch. The cache misses of that many rows overlap, and a few of their
+/// columns fit the first-level cache.
+pub(crate) const BATCH_ROWS: usize = 500;
 
-/// Receives the output of a step in unconsolidated parts. An `Err` ends the evaluation.
-pub(crate) type ChunkSink = Box<dyn FnMut(RowBatch) -> SqlResult<()> + Send>;
+/// The size of encoded rows after which an operator emits its batch.
+pub(crate) const BATCH_BYTES: usize = 32 << 10;
 
 /// What ends an evaluation early. The dataflow is unusable afterwards.
 #[derive(Clone, Debug)]
@@ -63,8 +69,14 @@ pub(crate) fn charge_row(row: &RowRef) {
 /// [`Output::emit_error`] instead. Within a step, updates arrive in any order and unconsolidated,
 /// so a retraction may precede its insertion.
 pub(crate) trait Operator: Send {
-    /// Receives one update of the input `port`.
-    fn push_row(&mut self, port: usize, row: &RowRef, diff: Diff, output: &mut Output) -> SqlResult<()>;
+    /// Receives updates of the input `port`. The errors of `batch` are emitted already.
+    fn push_batch(&mut self, port: usize, batch: &ColumnBatch, output: &mut Output) -> SqlResult<()>;
+
+    /// Declares which output columns the consumers read. It is called once, before any other method that needs them.
+    fn set_needed_columns(&mut self, _is_needed: &[bool]) {}
+
+    /// Lists the columns of the input `port` that the operator reads, given the needed output columns.
+    fn list_input_columns(&self, port: usize, is_needed: &[bool]) -> Vec<usize>;
 
     /// Emits the rest of the step's output.
     fn flush_step(&mut self, _output: &mut Output) -> SqlResult<()> {
@@ -100,30 +112,46 @@ pub(crate) enum Edge {
     Result,
 }
 
-pub(crate) struct Node {
-    pub operator: Box<dyn Operator>,
+/// The readers of one node or source.
+pub(crate) struct Consumers {
     /// Only later nodes.
-    pub consumers: Vec<Edge>,
-    received_count: u32,
-    /// The size of all inputs together.
+    pub edges: SmallVec<[Edge; 1]>,
+    /// For each column, whether any of them reads it.
+    pub is_needed: SmallVec<[bool; 16]>,
+    /// The size of the collection that they have received.
     row_count: RowCount,
 }
 
-impl Node {
-    pub fn new(operator: impl Operator + 'static) -> Self {
-        Self { operator: Box::new(operator), consumers: Vec::new(), received_count: 0, row_count: RowCount::default() }
+impl Consumers {
+    pub fn new(arity: usize) -> Self {
+        Self { edges: SmallVec::new(), is_needed: SmallVec::from_elem(false, arity), row_count: RowCount::default() }
     }
+}
+
+/// Lists the indexes at which `is_needed` is set.
+pub(crate) fn list_needed_columns(is_needed: &[bool]) -> impl Iterator<Item = usize> {
+    (0..is_needed.len()).filter(|column| is_needed[*column])
+}
+
+pub(crate) type ColumnList<'a> = SmallVec<[&'a Column; 8]>;
+
+#[inline]
+pub(crate) fn list_columns(batch: &ColumnBatch) -> ColumnList<'_> {
+    batch.get_columns().iter().collect()
+}
+
+pub(crate) struct Node {
+    pub operator: Box<dyn Operator>,
+    pub consumers: Consumers,
 }
 
 /// What all operators of a step share.
 pub(crate) struct Step {
     pub timestamp: Timestamp,
-    /// The output that `sink` has not received.
-    pub rows: RowBatchBuilder,
-    pub sink: Option<ChunkSink>,
+    pub rows: ResultRows,
     pub errors: HashMap<SqlError, Diff>,
-    /// The size of the result, and of all errors, since the first step.
-    pub row_count: RowCount,
+    /// The total multiplicity of all errors since the first step.
+    pub error_count: RowCount,
     pub limits: Limits,
     /// The account of the whole dataflow, which its shards share.
     pub memory: Arc<MemoryAccount>,
@@ -133,30 +161,18 @@ impl Step {
     pub fn new(memory: Arc<MemoryAccount>) -> Self {
         Self {
             timestamp: 0,
-            rows: RowBatchBuilder::new(),
-            sink: None,
+            rows: ResultRows::default(),
             errors: HashMap::default(),
-            row_count: RowCount::default(),
+            error_count: RowCount::default(),
             limits: Limits::default(),
             memory,
         }
     }
-
-    #[inline]
-    fn push_result(&mut self, row: &RowRef, diff: Diff) -> SqlResult<()> {
-        self.row_count.add_diff(diff)?;
-        self.rows.push(row, diff);
-        self.limits.check_usage(self.rows.get_byte_size())?;
-        match &mut self.sink {
-            Some(sink) if self.rows.get_byte_size() >= CHUNK_BYTES => sink(self.rows.finish()),
-            _ => Ok(()),
-        }
-    }
 }
 
-/// The consumers of one node or source.
+/// The consumers of one node or source, during a step.
 pub(crate) struct Output<'a> {
-    pub consumers: &'a [Edge],
+    pub consumers: &'a mut Consumers,
     /// The nodes from `first_node_index` on.
     pub nodes: &'a mut [Node],
     pub first_node_index: usize,
@@ -164,70 +180,83 @@ pub(crate) struct Output<'a> {
 }
 
 impl Output<'_> {
-    /// Passes one update to every consumer.
-    #[inline]
-    pub fn emit_row(&mut self, row: &RowRef, diff: Diff) -> SqlResult<()> {
-        for edge in self.consumers {
-            charge_row(row);
-            match *edge {
-                Edge::Node { node_index, port } => self.push_to_node(node_index, port, row, diff)?,
-                Edge::Result => self.step.push_result(row, diff)?,
+    /// Passes the rows of `batch` to every consumer, without its errors.
+    pub fn emit_batch(&mut self, batch: &ColumnBatch) -> SqlResult<()> {
+        if batch.get_row_count() == 0 {
+            return Ok(());
+        }
+        self.consumers.row_count.add_diff(batch.get_diffs().iter().copied().fold(0, Diff::saturating_add))?;
+        let byte_count = batch.count_encoded_bytes() + batch.get_columns().len() * size_of_val(batch.get_diffs());
+        for edge_index in 0..self.consumers.edges.len() {
+            charge_work(estimate_row_work(batch.get_row_count(), byte_count));
+            match self.consumers.edges[edge_index] {
+                Edge::Node { node_index, port } => {
+                    let (operator, mut output) = self.split_at_node(node_index);
+                    operator.push_batch(port, batch, &mut output)?;
+                    output.check_limits(0)?;
+                }
+                Edge::Result => self.step.rows.push_batch(batch, &self.step.limits)?,
             }
         }
         Ok(())
     }
 
-    #[inline]
-    fn push_to_node(&mut self, node_index: usize, port: usize, row: &RowRef, diff: Diff) -> SqlResult<()> {
-        let (node, mut output) = self.split_at_node(node_index);
-        node.row_count.add_diff(diff)?;
-        node.operator.push_row(port, row, diff, &mut output)?;
-        *node.received_count = node.received_count.wrapping_add(1);
-        if node.received_count.is_multiple_of(LIMIT_CHECK_INTERVAL) {
-            output.check_limits(0)?;
+    /// Returns whether the only consumer is the result, which needs encoded rows and no columns.
+    pub fn is_result(&self) -> bool {
+        matches!(self.consumers.edges[..], [Edge::Result])
+    }
+
+    /// Passes any number of encoded `rows`, which have no zero diff, to every consumer.
+    pub fn emit_rows(&mut self, rows: &RowBatch) -> SqlResult<()> {
+        if self.is_result() {
+            let mut rows = rows.clone();
+            while !rows.is_empty() {
+                let chunk = rows.split_prefix(BATCH_BYTES);
+                charge_work(estimate_row_work(chunk.len(), chunk.get_byte_size()));
+                chunk.iter().try_for_each(|(_, diff)| self.consumers.row_count.add_diff(diff))?;
+                self.step.rows.push_rows(&chunk, &self.step.limits)?;
+            }
+            return Ok(());
+        }
+        self.decode_and_emit(rows.iter(), rows.len())
+    }
+
+    /// Passes at most `max_count` `updates` to every consumer as columns.
+    pub fn decode_and_emit<'r>(
+        &mut self,
+        mut updates: impl Iterator<Item = (&'r RowRef, Diff)>,
+        max_count: usize,
+    ) -> SqlResult<()> {
+        while let Some(batch) = decode_batch(&mut updates, max_count, &self.consumers.is_needed) {
+            self.emit_batch(&batch)?;
         }
         Ok(())
     }
 
     /// Flushes the node at `node_index`.
     pub fn flush_node(&mut self, node_index: usize) -> SqlResult<()> {
-        let (node, mut output) = self.split_at_node(node_index);
-        node.operator.flush_step(&mut output)
+        let (operator, mut output) = self.split_at_node(node_index);
+        operator.flush_step(&mut output)
     }
 
     #[inline]
-    fn split_at_node(&mut self, node_index: usize) -> (ActiveNode<'_>, Output<'_>) {
+    fn split_at_node(&mut self, node_index: usize) -> (&mut dyn Operator, Output<'_>) {
         let offset = node_index - self.first_node_index;
-        let (earlier_nodes, later_nodes) = self.nodes.split_at_mut(offset + 1);
-        let node = &mut earlier_nodes[offset];
-        let output = Output {
-            consumers: &node.consumers,
-            nodes: later_nodes,
-            first_node_index: node_index + 1,
-            step: self.step,
-        };
-        let node = ActiveNode {
-            operator: &mut *node.operator,
-            received_count: &mut node.received_count,
-            row_count: &mut node.row_count,
-        };
-        (node, output)
+        let (earlier_nodes, nodes) = self.nodes.split_at_mut(offset + 1);
+        let Node { operator, consumers } = &mut earlier_nodes[offset];
+        (&mut **operator, Output { consumers, nodes, first_node_index: node_index + 1, step: self.step })
     }
 
-    /// Emits a row or an error.
     #[inline]
-    pub fn emit_result(&mut self, result: &SqlResult<Row>, diff: Diff) -> SqlResult<()> {
-        match result {
-            Ok(row) => self.emit_row(row, diff),
-            Err(error) => self.emit_error(error.clone(), diff),
-        }
+    pub fn emit_errors(&mut self, errors: &[(SqlError, Diff)]) -> SqlResult<()> {
+        errors.iter().try_for_each(|(error, diff)| self.emit_error(error.clone(), *diff))
     }
 
     /// Changes the multiplicity of `error` in the result of the dataflow.
     #[cold]
     pub fn emit_error(&mut self, error: SqlError, diff: Diff) -> SqlResult<()> {
         charge_rows(1);
-        self.step.row_count.add_diff(diff)?;
+        self.step.error_count.add_diff(diff)?;
         *self.step.errors.entry(error).or_default() += diff;
         self.check_limits(0)
     }
@@ -245,9 +274,52 @@ impl Output<'_> {
     }
 }
 
-/// The mutable parts of a node whose consumers an [`Output`] borrows.
-struct ActiveNode<'a> {
-    operator: &'a mut dyn Operator,
-    received_count: &'a mut u32,
-    row_count: &'a mut RowCount,
+/// Decodes the needed columns of the next batch of `updates`, unless they have ended. They are at most `max_count`.
+pub(crate) fn decode_batch<'a>(
+    updates: &mut impl Iterator<Item = (&'a RowRef, Diff)>,
+    max_count: usize,
+    is_needed: &[bool],
+) -> Option<ColumnBatch> {
+    let (mut update, mut byte_count, capacity) = (Some(updates.next()?), 0, max_count.min(BATCH_ROWS));
+    let (mut cursors, mut diffs) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+    while let Some((row, diff)) = update {
+        cursors.push(row.iter());
+        diffs.push(diff);
+        byte_count += row.as_bytes().len();
+        update = if diffs.len() < BATCH_ROWS && byte_count < BATCH_BYTES { updates.next() } else { None };
+    }
+    let decode_column = |is_needed: &bool| {
+        if *is_needed {
+            return Column::decode_values(&mut cursors);
+        }
+        cursors.iter_mut().for_each(|cursor| cursor.skip_columns(1));
+        Column::new_null(cursors.len())
+    };
+    Some(ColumnBatch::from_columns(is_needed.iter().map(decode_column).collect(), diffs))
+}
+
+/// Forms batches from the single results of an operator whose state is encoded rows.
+#[derive(Default)]
+pub(crate) struct RowEmitter(RowBatchBuilder);
+
+impl RowEmitter {
+    #[inline]
+    pub fn emit_row(&mut self, row: &RowRef, diff: Diff, output: &mut Output) -> SqlResult<()> {
+        self.0.push(row, diff);
+        if self.0.get_byte_size() >= BATCH_BYTES { output.emit_rows(&self.0.finish()) } else { Ok(()) }
+    }
+
+    /// Emits a row or an error.
+    #[inline]
+    pub fn emit_result(&mut self, result: &SqlResult<Row>, diff: Diff, output: &mut Output) -> SqlResult<()> {
+        match result {
+            Ok(row) => self.emit_row(row, diff, output),
+            Err(error) => output.emit_error(error.clone(), diff),
+        }
+    }
+
+    /// Emits the remaining rows.
+    pub fn flush_rows(mut self, output: &mut Output) -> SqlResult<()> {
+        if self.0.is_empty() { Ok(()) } else { output.emit_rows(&self.0.finish()) }
+    }
 }

@@ -10,6 +10,8 @@
 //! a consumer switch between them. Evaluation errors are updates too, and are retracted with the
 //! rows that caused them.
 //!
+//! Operators exchange [batches of typed columns](tidemark_columnar), and probe their state a batch at a time.
+//!
 //! Timestamps are totally ordered and only the latest one is read, so operators keep their current
 //! state in hash tables and no history. `journal/decisions/dataflow-operators.md` compares this with
 //! differential dataflow.
@@ -37,6 +39,7 @@ mod consolidation;
 mod dataflow;
 mod graph;
 mod operator;
+mod result;
 mod state;
 
 pub use dataflow::{Dataflow, Source, SourceBatch, evaluate_operator, evaluate_operator_with_limits};

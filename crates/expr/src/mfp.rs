@@ -90,7 +90,7 @@ impl Mfp {
     }
 
     /// Returns `columns` and all input and mapped columns that they depend on.
-    pub(crate) fn add_dependencies(&self, mut columns: BTreeSet<usize>) -> BTreeSet<usize> {
+    pub fn add_dependencies(&self, mut columns: BTreeSet<usize>) -> BTreeSet<usize> {
         for (index, expression) in self.expressions.iter().enumerate().rev() {
             if columns.contains(&(self.input_arity + index)) {
                 columns.extend(expression.list_columns());

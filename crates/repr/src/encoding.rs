@@ -130,19 +130,63 @@ fn write_wide_numeric(value: Numeric<'_>, output: &mut Vec<u8>) {
     write_variable(WIDE_NUMERIC, value.to_string().as_bytes(), output);
 }
 
+/// The encoding in a row of an integer, or of a numeric with a 64-bit coefficient.
+#[derive(Clone, Copy, Debug)]
+pub struct EncodedNumber {
+    /// Little-endian, with arbitrary bytes from `length` on.
+    bits: u128,
+    length: u8,
+}
+
+impl EncodedNumber {
+    /// The size of the longest encoding.
+    pub const MAX_BYTES: usize = 10;
+    /// The encoding of NULL.
+    pub const NULL: Self = Self { bits: NULL as u128, length: 1 };
+
+    /// Encodes [`Datum::Int`].
+    #[inline(always)]
+    pub fn from_integer(value: i64) -> Self {
+        let long_length = count_signed_bytes(value);
+        // A column often has integers of both forms, so a branch would be mispredicted.
+        let short_form = (SMALL_INT | value as u8, 0);
+        let (tag, length) =
+            select_unpredictable((0..=127).contains(&value), short_form, (INT + long_length - 1, long_length));
+        Self { bits: u128::from(value as u64) << 8 | u128::from(tag), length: 1 + length }
+    }
+
+    /// Encodes the numeric whose [parts](Numeric::to_parts) are `coefficient` and `scale`.
+    #[inline(always)]
+    pub fn from_decimal(coefficient: i64, scale: u8) -> Self {
+        let length = count_signed_bytes(coefficient);
+        let header = u16::from_le_bytes([NUMERIC + length - 1, scale]);
+        Self { bits: u128::from(coefficient as u64) << 16 | u128::from(header), length: 2 + length }
+    }
+
+    /// Overwrites the first [`MAX_BYTES`](Self::MAX_BYTES) of `target`, and returns how many are the encoding.
+    #[inline(always)]
+    pub fn write_to(self, target: &mut [u8]) -> usize {
+        target[..Self::MAX_BYTES].copy_from_slice(&self.bits.to_le_bytes()[..Self::MAX_BYTES]);
+        self.length.into()
+    }
+
+    #[inline(always)]
+    pub(crate) fn append_to(self, output: &mut Vec<u8>) {
+        write_prefix(self.bits.to_le_bytes(), self.length.into(), output);
+    }
+}
+
 #[inline(always)]
-fn write_integer(value: i64, output: &mut Vec<u8>) {
-    let long_length = (72 - (value ^ (value >> 63)).leading_zeros()) as u8 / 8;
-    // A column often has integers of both forms, so a branch would be mispredicted.
-    let short_form = (SMALL_INT | value as u8, 0);
-    let (tag, length) =
-        select_unpredictable((0..=127).contains(&value), short_form, (INT + long_length - 1, long_length));
-    write_prefix((u128::from(value as u64) << 8 | u128::from(tag)).to_le_bytes(), 1 + usize::from(length), output);
+fn count_signed_bytes(value: i64) -> u8 {
+    ((value ^ (value << 1)) as u64 | 1).ilog2() as u8 / 8 + 1
 }
 
 #[inline(always)]
 fn write_numeric(value: Numeric<'_>, output: &mut Vec<u8>) {
     let Some((coefficient, scale)) = value.to_parts() else { return write_wide_numeric(value, output) };
+    if let Ok(coefficient) = i64::try_from(coefficient) {
+        return EncodedNumber::from_decimal(coefficient, scale).append_to(output);
+    }
     let length = (136 - (coefficient ^ (coefficient >> 127)).leading_zeros()) as usize / 8;
     output.extend_from_slice(&[NUMERIC + length as u8 - 1, scale]);
     write_prefix(coefficient.to_le_bytes(), length, output);
@@ -152,7 +196,7 @@ fn write_numeric(value: Numeric<'_>, output: &mut Vec<u8>) {
 #[inline(always)]
 pub(crate) fn write_datum(datum: Datum<'_>, output: &mut Vec<u8>) {
     match datum {
-        Datum::Int(value) => write_integer(value, output),
+        Datum::Int(value) => EncodedNumber::from_integer(value).append_to(output),
         Datum::Numeric(value) => write_numeric(value, output),
         _ => write_any_datum(datum, output),
     }
@@ -162,7 +206,7 @@ fn write_any_datum(datum: Datum<'_>, output: &mut Vec<u8>) {
     match datum {
         Datum::Null => output.push(NULL),
         Datum::Bool(value) => output.push(FALSE + u8::from(value)),
-        Datum::Int(value) => write_integer(value, output),
+        Datum::Int(value) => EncodedNumber::from_integer(value).append_to(output),
         Datum::Float(value) => {
             let value = if value.is_nan() { f64::NAN } else { value };
             write_fixed(FLOAT, value.to_le_bytes(), output);
@@ -224,6 +268,45 @@ fn read_signed(payload: &[u8]) -> Option<i64> {
     };
     let shift = 64 - 8 * length;
     Some(((bits << shift) as i64) >> shift)
+}
+
+/// Sign-extends the first `length` of `bytes`, without a branch on `length`. Zero gives an arbitrary value.
+#[inline(always)]
+fn read_signed_prefix(bytes: &[u8], length: u8) -> i64 {
+    let shift = 64 - 8 * u32::from(length);
+    (load_word(bytes).wrapping_shl(shift) as i64).wrapping_shr(shift)
+}
+
+/// Consumes the first datum if it is an integer.
+#[inline(always)]
+pub(crate) fn read_integer(input: &mut &[u8]) -> Option<i64> {
+    let (&tag, rest) = input.split_first()?;
+    let is_small = tag >= SMALL_INT;
+    let length_code = select_unpredictable(is_small, 0, tag.wrapping_sub(INT));
+    if length_code > INT_LAST - INT {
+        return None;
+    }
+    let length = length_code + u8::from(!is_small);
+    *input = rest.get(length.into()..)?;
+    Some(select_unpredictable(is_small, i64::from(tag & !SMALL_INT), read_signed_prefix(rest, length)))
+}
+
+/// Consumes the first datum if it is a numeric with `scale` whose coefficient has at most 64 bits.
+#[inline(always)]
+pub(crate) fn read_decimal(input: &mut &[u8], scale: u8) -> Option<i64> {
+    let (&[tag, actual_scale], rest) = input.split_first_chunk()?;
+    let length = tag.wrapping_sub(NUMERIC - 1);
+    if !(1..=8).contains(&length) || actual_scale != scale {
+        return None;
+    }
+    *input = rest.get(length.into()..)?;
+    Some(read_signed_prefix(rest, length))
+}
+
+/// Returns whether `tag` is that of text without padding.
+#[inline(always)]
+pub(crate) fn is_text_tag(tag: u8) -> bool {
+    matches!(tag, TEXT | SHORT_TEXT..=SHORT_TEXT_LAST)
 }
 
 #[inline(always)]

@@ -36,6 +36,7 @@ pub use batch::{RowBatch, RowBatchBuilder, RowBatchIter, SummingWriter, UpdateBa
 pub use binary::{parse_binary, write_binary};
 pub use datetime::{Interval, TimeZone};
 pub use datum::{Arena, Datum, DatumBuffer};
+pub use encoding::EncodedNumber;
 pub use error::{SqlError, SqlErrorFields, SqlResult, SqlState};
 pub use exclusion::Exclusion;
 pub use id::{ClusterId, CollectionId, Incarnation, LogId, LogPosition, NodeId};

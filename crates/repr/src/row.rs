@@ -11,7 +11,9 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{read_datum, read_datum_into, split_datum, write_datum};
+use crate::encoding::{
+    EncodedNumber, is_text_tag, read_datum, read_datum_into, read_decimal, read_integer, split_datum, write_datum,
+};
 use crate::limits::{MAX_ROW_BYTES, check_size};
 use crate::short_bytes::{append_bytes, are_bytes_equal};
 use crate::small_bytes::{SmallBytes, compare_through_deref};
@@ -136,6 +138,24 @@ impl<'a> IntoIterator for &'a RowRef {
 pub struct Datums<'a>(&'a [u8]);
 
 impl<'a> Datums<'a> {
+    /// Consumes the next column only if it is an integer.
+    #[inline(always)]
+    pub fn next_integer(&mut self) -> Option<i64> {
+        read_integer(&mut self.0)
+    }
+
+    /// Consumes the next column only if it is a numeric with `scale` and a 64-bit coefficient, which it returns.
+    #[inline(always)]
+    pub fn next_decimal(&mut self, scale: u8) -> Option<i64> {
+        read_decimal(&mut self.0, scale)
+    }
+
+    /// Returns whether the next column is a [`Datum::Text`]. Two such values are equal only if their bytes are.
+    #[inline(always)]
+    pub fn is_next_text(&self) -> bool {
+        self.0.first().is_some_and(|tag| is_text_tag(*tag))
+    }
+
     /// Skips up to `column_count` columns.
     #[inline]
     pub fn skip_columns(&mut self, column_count: usize) {
@@ -260,6 +280,18 @@ compare_through_deref!(Row);
 pub struct RowPacker(Vec<u8>);
 
 impl RowPacker {
+    /// Makes room for `byte_count` more bytes.
+    #[inline]
+    pub fn reserve_bytes(&mut self, byte_count: usize) {
+        self.0.reserve(byte_count);
+    }
+
+    /// Appends the numeric whose [parts](crate::Numeric::to_parts) are `coefficient` and `scale`.
+    #[inline(always)]
+    pub fn push_decimal(&mut self, coefficient: i64, scale: u8) {
+        EncodedNumber::from_decimal(coefficient, scale).append_to(&mut self.0);
+    }
+
     /// Creates an empty packer.
     pub fn new() -> Self {
         Self::default()

@@ -28,14 +28,7 @@ pub fn append_bytes(bytes: &[u8], output: &mut Vec<u8>) {
     output.reserve(length);
     let end = output.len() + length;
     let target = &mut output.spare_capacity_mut()[..length];
-    match length {
-        8..=16 => copy_ends::<8>(bytes, target),
-        17..=32 => copy_ends::<16>(bytes, target),
-        4..=7 => copy_ends::<4>(bytes, target),
-        1..=3 => [0, length / 2, length - 1].into_iter().for_each(|index| _ = target[index].write(bytes[index])),
-        0 => {}
-        _ => _ = target.write_copy_of_slice(bytes),
-    }
+    write_bytes(bytes, target);
     // SAFETY: each arm has initialized all of `target`, which extends from the old length to `end`.
     unsafe { output.set_len(end) };
 }
@@ -79,6 +72,28 @@ pub fn load_word(bytes: &[u8]) -> u64 {
             load_byte(0) | load_byte(length / 2) | load_byte(length - 1)
         }
         0 => 0,
+    }
+}
+
+/// Like [`slice::copy_from_slice`], without a call for up to 32 bytes.
+#[inline(always)]
+pub fn copy_bytes(bytes: &[u8], target: &mut [u8]) {
+    assert!(bytes.len() == target.len(), "the lengths of bytes and target differ");
+    // SAFETY: the two element types have one layout, and `write_bytes` writes only initialized bytes.
+    write_bytes(bytes, unsafe { &mut *(std::ptr::from_mut(target) as *mut [MaybeUninit<u8>]) });
+}
+
+/// Initializes all of `target`, which has the length of `bytes`.
+#[inline(always)]
+fn write_bytes(bytes: &[u8], target: &mut [MaybeUninit<u8>]) {
+    let length = bytes.len();
+    match length {
+        8..=16 => copy_ends::<8>(bytes, target),
+        17..=32 => copy_ends::<16>(bytes, target),
+        4..=7 => copy_ends::<4>(bytes, target),
+        1..=3 => [0, length / 2, length - 1].into_iter().for_each(|index| _ = target[index].write(bytes[index])),
+        0 => {}
+        _ => _ = target.write_copy_of_slice(bytes),
     }
 }
 

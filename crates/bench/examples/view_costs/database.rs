@@ -30,6 +30,8 @@ struct Costs {
 #[derive(Default)]
 pub struct Database {
     has_row_inputs: bool,
+    /// Empty for all.
+    families: Vec<String>,
     catalog: Catalog,
     /// The rows of each table by key, and its updates since the last cut.
     tables: BTreeMap<CollectionId, (HashMap<Row, Row>, RowBatchBuilder)>,
@@ -64,6 +66,12 @@ impl View {
     }
 }
 
+/// A profile can select the samples of the steps after the snapshot by this frame.
+#[inline(never)]
+fn run_incremental_step(step: impl FnOnce() -> SqlResult<()>) -> SqlResult<()> {
+    std::hint::black_box(step())
+}
+
 /// Returns the outputs of each view, and the CPU time of all.
 fn step_views(
     views: &mut [View],
@@ -75,7 +83,7 @@ fn step_views(
     for ((View { dataflow, .. }, inputs), outputs) in views.iter_mut().zip(inputs).zip(&mut outputs) {
         let mut updates = inputs.iter().map(|(source_index, batch)| (*source_index, batch));
         if has_snapshot {
-            dataflow.advance_to(timestamp + 1, updates, |output| outputs.push(output))?;
+            run_incremental_step(|| dataflow.advance_to(timestamp + 1, updates, |output| outputs.push(output)))?;
         } else {
             updates.try_for_each(|(source_index, batch)| batch.push_into(dataflow, source_index))?;
             outputs.push(dataflow.step(timestamp)?);
@@ -92,8 +100,8 @@ fn convert_inputs<T>(
 }
 
 impl Database {
-    pub fn new(has_row_inputs: bool) -> anyhow::Result<Self> {
-        let mut database = Self { has_row_inputs, ..Self::default() };
+    pub fn new(has_row_inputs: bool, families: Vec<String>) -> anyhow::Result<Self> {
+        let mut database = Self { has_row_inputs, families, ..Self::default() };
         database.execute_ddl("CREATE CLUSTER main")?;
         Ok(database)
     }
@@ -108,6 +116,9 @@ impl Database {
 
     pub fn create_view(&mut self, name: &str, family: &str, query: &str) -> anyhow::Result<()> {
         self.execute_ddl(&format!("CREATE MATERIALIZED VIEW {name} IN CLUSTER main AS {query}"))?;
+        if !self.families.is_empty() && !self.families.iter().any(|selected| selected == family) {
+            return Ok(());
+        }
         let item = self.catalog.find_item("public", name).context("the view was not created")?;
         let plan = item.as_materialized_view().context("the item is not a view")?.plan.clone();
         let dataflow = Dataflow::new(&optimize_dataflow(plan, &self.catalog))?;

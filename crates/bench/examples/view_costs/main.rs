@@ -21,6 +21,9 @@ struct Options {
     /// Give the dataflows encoded rows instead of columns.
     #[arg(long, global = true)]
     row_inputs: bool,
+    /// Maintain only the views of these lines of the report.
+    #[arg(long, global = true, value_delimiter = ',')]
+    families: Vec<String>,
     #[command(subcommand)]
     workload: Workload,
 }
@@ -99,7 +102,7 @@ fn replay_script(database: &mut Database, path: &Path) -> anyhow::Result<()> {
 
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
-    let database = &mut Database::new(options.row_inputs)?;
+    let database = &mut Database::new(options.row_inputs, options.families)?;
     match options.workload {
         Workload::Driver { cut_sizes, phase_changes, workload } => {
             replay_driver(database, &workload, &cut_sizes, phase_changes)

@@ -6,25 +6,24 @@
 //! Joins and unions emit updates that cancel or repeat each other. Those are consolidated before
 //! they reach another join or several readers. Otherwise each level of a plan would multiply them.
 
+mod demand;
 mod join;
-mod reduce;
 
 use tidemark_expr::{ContextValue, LocalId, Mfp, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, SqlError, SqlResult};
 
 use crate::Source;
-use crate::graph::{Edge, Node, Operator};
+use crate::graph::{Consumers, Edge, Node, Operator};
 use crate::operator::{
-    Consolidate, FlatMap, Keyed, KeyedOperator, Scale, Sharded, Sharding, TemporalFilter, Threshold, TopK, Transform,
-    Values, Window, report_misplaced_mz_now, uses_mz_now,
+    Consolidate, FlatMap, Keyed, KeyedOperator, Reduce, Scale, Sharded, Sharding, TemporalFilter, Threshold, TopK,
+    Transform, Values, Window, report_misplaced_mz_now, uses_mz_now,
 };
+use crate::result::Repetition;
 
 #[derive(Clone, Copy)]
 enum Producer {
     /// A collection that is not a source yet, because its `Mfp` may still grow.
     Collection(CollectionId),
-    /// The index of a pending aggregate.
-    Reduce(usize),
     Input(usize),
     Node(usize),
 }
@@ -34,16 +33,32 @@ enum Producer {
 struct Stream {
     producer: Producer,
     mfp: Mfp,
+    /// Set if updates of `producer` that agree in this many leading columns are a retraction and the insertion after it.
+    key_arity: Option<usize>,
 }
 
 impl Stream {
     fn new(producer: Producer, arity: usize) -> Self {
         let mfp = Mfp::new(arity);
-        Self { producer, mfp }
+        Self { producer, mfp, key_arity: None }
     }
 
     fn get_arity(&self) -> usize {
         self.mfp.get_output_arity()
+    }
+
+    /// Returns a stream, and the projection of its columns that gives this one. Reading through that needs no node.
+    fn split_projection(self) -> (Self, Mfp) {
+        let Mfp { predicates, projection, input_arity, .. } = &self.mfp;
+        let is_projection = predicates.is_empty() && projection.iter().all(|column| column < input_arity);
+        if is_projection && !matches!(self.producer, Producer::Collection(_)) {
+            return (
+                Self::new(self.producer, *input_arity),
+                Mfp::new(*input_arity).project(projection.iter().copied()),
+            );
+        }
+        let arity = self.get_arity();
+        (self, Mfp::new(arity))
     }
 
     fn transform_rows(self, extend_mfp: impl FnOnce(Mfp) -> Mfp) -> Self {
@@ -56,12 +71,9 @@ impl Stream {
 #[derive(Default)]
 pub(crate) struct GraphBuilder {
     pub sources: Vec<Source>,
-    pub inputs: Vec<Vec<Edge>>,
+    pub inputs: Vec<Consumers>,
     pub nodes: Vec<Node>,
-    /// Whether the result has each row at most once per step.
-    pub is_result_consolidated: bool,
-    /// An element is taken when its node is added.
-    pending_reduces: Vec<Option<reduce::PendingReduce>>,
+    pub result_repetition: Repetition,
     /// For each node, whether it can emit many more updates than net changes.
     is_redundant: Vec<bool>,
     /// The enclosing `Let` bindings, innermost last.
@@ -89,7 +101,11 @@ impl GraphBuilder {
                 children.len()
             )));
         }
-        let mut builder = Self { inputs: vec![Vec::new(); input_count], is_monotonic, ..Self::default() };
+        let mut builder = Self {
+            inputs: children.iter().map(|child| Consumers::new(child.get_arity())).collect(),
+            is_monotonic,
+            ..Self::default()
+        };
         let inputs =
             (children.iter().enumerate()).map(|(index, child)| Stream::new(Producer::Input(index), child.get_arity()));
         let stream = builder.add_operator(plan, inputs.collect())?;
@@ -159,7 +175,7 @@ impl GraphBuilder {
             }
             RelationExpr::Filter { predicates, .. } => self.add_filter(inputs.remove(0), predicates)?,
             RelationExpr::FlatMap { function, arguments, with_ordinality, .. } => {
-                let operator = FlatMap::new(function, arguments, *with_ordinality);
+                let operator = FlatMap::new(inputs[0].get_arity(), function, arguments, *with_ordinality);
                 self.add_node(operator, inputs, arity)
             }
             RelationExpr::Join { equivalences, .. } => self.add_inner_join(inputs, equivalences, &[])?,
@@ -168,17 +184,28 @@ impl GraphBuilder {
                 self.add_binary_join(*kind, sides, keys, residual)?
             }
             RelationExpr::Reduce { group_key, aggregates, .. } => {
-                self.add_reduce(inputs.remove(0), group_key, aggregates)
+                let stream =
+                    self.add_keyed_node(|| Ok(Reduce::new(group_key, aggregates, is_monotonic)), inputs, arity)?;
+                Stream { key_arity: Some(group_key.len()), ..stream }
             }
-            RelationExpr::Distinct { .. } => self.add_keyed_node(|| Ok(Threshold::new(1)), inputs, arity)?,
-            RelationExpr::Threshold { .. } => self.add_keyed_node(|| Ok(Threshold::new(i64::MAX)), inputs, arity)?,
+            RelationExpr::Distinct { .. } | RelationExpr::Threshold { .. } => {
+                let max_multiplicity = if matches!(plan, RelationExpr::Distinct { .. }) { 1 } else { i64::MAX };
+                let stream = self.add_keyed_node(|| Ok(Threshold::new(arity, max_multiplicity)), inputs, arity)?;
+                Stream { key_arity: Some(arity), ..stream }
+            }
             RelationExpr::TopK { group_key, order, limit, offset, .. } => {
-                self.add_keyed_node(|| TopK::new(group_key, order, limit, offset, is_monotonic), inputs, arity)?
+                let create_operator = || TopK::new(arity, group_key, order, limit, offset, is_monotonic);
+                Stream { key_arity: Some(arity), ..self.add_keyed_node(create_operator, inputs, arity)? }
             }
             RelationExpr::Window { partition_key, order, peer_order, functions, .. } => {
+                let input_arity = inputs[0].get_arity();
                 let functions =
                     functions.iter().map(tidemark_expr::WindowExpr::resolve_frame).collect::<SqlResult<Vec<_>>>()?;
-                self.add_keyed_node(|| Ok(Window::new(partition_key, order, peer_order, &functions)), inputs, arity)?
+                self.add_keyed_node(
+                    || Ok(Window::new(input_arity, partition_key, order, peer_order, &functions)),
+                    inputs,
+                    arity,
+                )?
             }
             RelationExpr::Union { .. } => self.add_node(Scale { factor: 1 }, inputs, arity),
             RelationExpr::Barrier { .. } => inputs.remove(0),
@@ -224,7 +251,7 @@ impl GraphBuilder {
         for (port, producer) in producers.into_iter().enumerate() {
             self.add_edge(producer, Edge::Node { node_index, port });
         }
-        self.nodes.push(Node::new(operator));
+        self.nodes.push(Node { operator: Box::new(operator), consumers: Consumers::new(arity) });
         Stream::new(Producer::Node(node_index), arity)
     }
 
@@ -234,11 +261,14 @@ impl GraphBuilder {
         inputs: impl IntoIterator<Item = Stream>,
         arity: usize,
     ) -> SqlResult<Stream> {
-        let Some(Sharding { shard_count, executor }) = self.sharding else {
-            return Ok(self.add_node(Keyed::new(create_operator()?), inputs, arity));
+        let (inputs, projections): (Vec<_>, Vec<_>) = inputs.into_iter().map(Stream::split_projection).unzip();
+        let keyed = Keyed::new(create_operator()?, projections);
+        // Without a key, one shard would get all rows, and every instance of an aggregate would create the only group.
+        let Some(Sharding { shard_count, executor }) = self.sharding.filter(|_| keyed.get_key_arity() > 0) else {
+            return Ok(self.add_node(keyed, inputs, arity));
         };
         let shard_operators = (0..shard_count).map(|_| create_operator()).collect::<SqlResult<_>>()?;
-        Ok(self.add_node(Sharded::new(create_operator()?, shard_operators, executor), inputs, arity))
+        Ok(self.add_node(Sharded::new(keyed, shard_operators, executor), inputs, arity))
     }
 
     fn is_producer_redundant(&self, producer: Producer) -> bool {
@@ -255,37 +285,39 @@ impl GraphBuilder {
 
     /// Returns the source or node whose rows are exactly those of `stream`.
     fn materialize_stream(&mut self, stream: Stream) -> Producer {
-        let Stream { producer, mfp } = stream;
+        let (arity, Stream { producer, mfp, .. }) = (stream.get_arity(), stream);
         match producer {
             Producer::Collection(collection) => {
                 let source = Source { collection, mfp };
                 let index = self.sources.iter().position(|known| *known == source);
                 Producer::Input(index.unwrap_or_else(|| {
                     self.sources.push(source);
-                    self.inputs.push(Vec::new());
+                    self.inputs.push(Consumers::new(arity));
                     self.inputs.len() - 1
                 }))
             }
-            Producer::Reduce(index) => self.materialize_reduce(index, &mfp),
             _ if mfp.is_identity() => producer,
             _ => {
                 let input = Stream::new(producer, mfp.input_arity);
-                self.add_node(Transform::new(mfp), [input], 0).producer
+                self.add_node(Transform::new(mfp), [input], arity).producer
             }
         }
     }
 
     fn connect_result(&mut self, stream: Stream) {
-        self.is_result_consolidated = self.is_consolidated(&stream);
+        if stream.key_arity.is_some_and(|arity| (0..arity).all(|column| stream.mfp.projection.contains(&column))) {
+            self.result_repetition = Repetition::Adjacent;
+        }
         let producer = self.materialize_stream(stream);
         self.add_edge(producer, Edge::Result);
+        self.propagate_demand();
     }
 
     fn add_edge(&mut self, producer: Producer, edge: Edge) {
         match producer {
-            Producer::Input(index) => self.inputs[index].push(edge),
-            Producer::Node(index) => self.nodes[index].consumers.push(edge),
-            Producer::Collection(_) | Producer::Reduce(_) => {
+            Producer::Input(index) => self.inputs[index].edges.push(edge),
+            Producer::Node(index) => self.nodes[index].consumers.edges.push(edge),
+            Producer::Collection(_) => {
                 unreachable!("materialize_stream returns an input or a node")
             }
         }

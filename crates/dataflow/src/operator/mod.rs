@@ -1,8 +1,8 @@
 //! The operators. Each keeps only what it needs to turn input changes into output changes.
 
-mod decoder;
 mod join;
 mod keyed;
+mod operands;
 mod reduce;
 mod sharded;
 mod stateless;
@@ -22,6 +22,3 @@ pub(crate) use temporal_filter::{TemporalFilter, report_misplaced_mz_now, uses_m
 pub(crate) use threshold::Threshold;
 pub(crate) use top_k::TopK;
 pub(crate) use window::Window;
-
-/// The capacity that a per-step list keeps, so that hydration pins no memory.
-const RETAINED_LIST_CAPACITY: usize = 4096;

@@ -8,18 +8,24 @@
 //! A shard has at most [`MAX_PENDING_CHUNK_COUNT`] chunks of input, and waits while the queue of events
 //! is full. The dataflow's thread waits only for events, so the threads cannot deadlock.
 
-use std::hash::BuildHasher;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
 
 use async_channel::{Receiver, Sender, bounded};
+use tidemark_columnar::{ColumnBatch, KeyHasher, Selection};
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::hash::RandomState;
-use tidemark_repr::{Diff, KeyPacker, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, WorkingSet};
+use tidemark_repr::memory::BlockCacheScope;
+use tidemark_repr::work::charge_rows;
+use tidemark_repr::{Diff, RowBatch, SqlError, SqlResult, WorkingSet};
 
-use super::keyed::{Keyed, KeyedOperator, Update};
-use crate::graph::{CHUNK_BYTES, Edge, Operator, Output, Step};
+use super::keyed::{Keyed, KeyedOperator};
+use super::operands::{OperandEvaluator, Updates};
+use crate::graph::{BATCH_BYTES, Consumers, Edge, Operator, Output, Step};
+use crate::result::Repetition;
+use crate::state::shorten_hash;
 
+/// The size in memory from which the updates of a shard are sent.
+const INPUT_CHUNK_BYTES: usize = 128 << 10;
 const MAX_PENDING_CHUNK_COUNT: usize = 8;
 const MAX_QUEUED_EVENT_COUNT: usize = 64;
 
@@ -47,7 +53,7 @@ fn wait_for<T>(executor: &dyn ShardExecutor, future: impl Future<Output = T>) ->
 }
 
 /// The updates of each port.
-type Chunk = [RowBatch; 2];
+type Chunk = [ColumnBatch; 2];
 
 /// A message from a shard's thread.
 enum Event<O: KeyedOperator> {
@@ -70,7 +76,7 @@ struct Shard<O: KeyedOperator> {
     /// Dropping it ends the shard's step.
     chunks: Sender<Chunk>,
     /// The updates of each port that are not sent yet.
-    updates: [RowBatchBuilder; 2],
+    updates: Chunk,
     pending_chunk_count: usize,
 }
 
@@ -82,21 +88,21 @@ struct ShardSet<O: KeyedOperator> {
     jobs: Vec<Box<dyn Send>>,
     event_sender: Sender<Event<O>>,
     events: Receiver<Event<O>>,
-    hasher: RandomState,
-    key: KeyPacker,
+    hasher: KeyHasher,
 }
 
 /// A [`Keyed`] operator whose first step runs in shards.
 pub(crate) struct Sharded<O: KeyedOperator> {
     merged: Keyed<O>,
+    /// One for each port.
+    key_evaluators: Vec<OperandEvaluator>,
     /// `None` after the first step.
     shard_set: Option<Box<ShardSet<O>>>,
 }
 
 impl<O: KeyedOperator> Sharded<O> {
-    /// `operator` and `shard_operators`, of which there is at least one, are equal and have no state.
-    pub fn new(operator: O, shard_operators: Vec<O>, executor: &'static dyn ShardExecutor) -> Self {
-        let merged = Keyed::new(operator);
+    /// The operator of `merged` and `shard_operators`, of which there is at least one, are equal and have no state.
+    pub fn new(merged: Keyed<O>, shard_operators: Vec<O>, executor: &'static dyn ShardExecutor) -> Self {
         let create_shard = |operator| {
             let (chunks, input) = bounded(MAX_PENDING_CHUNK_COUNT);
             let unstarted = Some((merged.create_shard(operator), input));
@@ -104,35 +110,39 @@ impl<O: KeyedOperator> Sharded<O> {
         };
         let shards = shard_operators.into_iter().map(create_shard).collect();
         let (event_sender, events) = bounded(MAX_QUEUED_EVENT_COUNT);
-        let shard_set = ShardSet {
-            shards,
-            executor,
-            jobs: Vec::new(),
-            event_sender,
-            events,
-            hasher: RandomState::default(),
-            key: KeyPacker::new(),
-        };
-        Self { merged, shard_set: Some(Box::new(shard_set)) }
+        let shard_set =
+            ShardSet { shards, executor, jobs: Vec::new(), event_sender, events, hasher: KeyHasher::default() };
+        Self { merged, key_evaluators: Vec::new(), shard_set: Some(Box::new(shard_set)) }
     }
 }
 
 impl<O: KeyedOperator> ShardSet<O> {
-    /// Buffers `update`, whose key is in `self.key`, for its shard.
-    fn route_update(&mut self, update: Update, output: &mut Output) -> SqlResult<()> {
-        let hash = self.hasher.hash_one(self.key.as_bytes());
-        let shard_index = (((hash >> 32) * self.shards.len() as u64) >> 32) as usize;
-        let updates = &mut self.shards[shard_index].updates[update.port];
-        updates.push(update.row, update.diff);
-        if updates.get_byte_size() >= CHUNK_BYTES {
-            self.send_chunk(shard_index, output)?;
+    /// Buffers the `rows` of `batch`, which have `keys`, for their shards.
+    fn route_rows(
+        &mut self,
+        port: usize,
+        batch: &ColumnBatch,
+        rows: Selection,
+        keys: Updates,
+        output: &mut Output,
+    ) -> SqlResult<()> {
+        let mut shard_rows = vec![Vec::new(); self.shards.len()];
+        for (row, hash) in rows.iter().zip(self.hasher.hash_columns(keys.columns, rows.len())) {
+            shard_rows[(shorten_hash(hash) as usize * self.shards.len()) >> u32::BITS].push(row as u32);
+        }
+        for (shard_index, rows) in shard_rows.iter().enumerate().filter(|(_, rows)| !rows.is_empty()) {
+            let updates = &mut self.shards[shard_index].updates[port];
+            updates.extend_from(batch, Selection::Indexes(rows));
+            if updates.get_heap_size() >= INPUT_CHUNK_BYTES {
+                self.send_chunk(shard_index, output)?;
+            }
         }
         Ok(())
     }
 
     /// Sends the buffered updates of a shard, if it has any.
     fn send_chunk(&mut self, shard_index: usize, output: &mut Output) -> SqlResult<()> {
-        if self.shards[shard_index].updates.iter().all(RowBatchBuilder::is_empty) {
+        if self.shards[shard_index].updates.iter().all(ColumnBatch::is_empty) {
             return Ok(());
         }
         self.start_shard(shard_index, output);
@@ -142,7 +152,7 @@ impl<O: KeyedOperator> ShardSet<O> {
         let shard = &mut self.shards[shard_index];
         shard.pending_chunk_count += 1;
         // A shard that has stopped reports why in an event.
-        wait_for(self.executor, shard.chunks.send(shard.updates.each_mut().map(RowBatchBuilder::finish))).ok();
+        wait_for(self.executor, shard.chunks.send(std::mem::take(&mut shard.updates))).ok();
         Ok(())
     }
 
@@ -155,8 +165,11 @@ impl<O: KeyedOperator> ShardSet<O> {
             ..Step::new(output.step.memory.clone())
         };
         let (events, executor) = (self.event_sender.clone(), self.executor);
+        let mut consumers = Consumers::new(0);
+        consumers.is_needed.clone_from(&output.consumers.is_needed);
+        consumers.edges.push(Edge::Result);
         let run_job = move || {
-            let run = || run_shard(keyed, shard_index, &chunks, step, &events, executor);
+            let run = || run_shard(keyed, shard_index, &chunks, step, consumers, &events, executor);
             let result = catch_unwind(AssertUnwindSafe(run));
             if let Err(error) = result.unwrap_or_else(|_| Err(SqlError::internal("the job of a shard has unwound"))) {
                 wait_for(executor, events.send(Event::Failed(error))).ok();
@@ -168,7 +181,7 @@ impl<O: KeyedOperator> ShardSet<O> {
     /// Waits for one event and handles it. Returns the operator of a shard that has finished.
     fn receive_event(&mut self, output: &mut Output) -> SqlResult<Option<Box<Keyed<O>>>> {
         match wait_for(self.executor, self.events.recv()).expect("the set holds a sender") {
-            Event::Rows(rows) => rows.iter().try_for_each(|(row, diff)| output.emit_row(row, diff))?,
+            Event::Rows(rows) => output.emit_rows(&rows)?,
             Event::Applied { shard_index } => {
                 if let Some(shard) = self.shards.get_mut(shard_index) {
                     shard.pending_chunk_count -= 1;
@@ -203,37 +216,53 @@ fn run_shard<O: KeyedOperator>(
     shard_index: usize,
     chunks: &Receiver<Chunk>,
     mut step: Step,
+    mut consumers: Consumers,
     events: &Sender<Event<O>>,
     executor: &'static dyn ShardExecutor,
 ) -> SqlResult<()> {
     let (events, memory) = (events.clone(), step.memory.clone());
-    let _scope = memory.enter();
+    let _scopes = (memory.enter(), BlockCacheScope::enter());
     let send_event =
         move |event| wait_for(executor, events.send(event)).map_err(|_| SqlError::internal("the dataflow is dropped"));
     let send_rows = send_event.clone();
-    step.sink = Some(Box::new(move |rows| send_rows(Event::Rows(rows))));
-    let mut output = Output { consumers: &[Edge::Result], nodes: &mut [], first_node_index: 0, step: &mut step };
+    // The dataflow consolidates the rows if it has to.
+    step.rows.repetition = Repetition::Adjacent;
+    step.rows.sink = Some(Box::new(move |rows| send_rows(Event::Rows(rows))));
+    let mut output = Output { consumers: &mut consumers, nodes: &mut [], first_node_index: 0, step: &mut step };
     while let Ok(chunk) = wait_for(executor, chunks.recv()) {
         // With the right input of an outer join first, fewer left rows are deferred.
         for (port, updates) in chunk.iter().enumerate().rev() {
-            updates.iter().try_for_each(|(row, diff)| keyed.push_row(port, row, diff, &mut output))?;
+            for rows in updates.split_by_bytes(updates.select_all(), BATCH_BYTES) {
+                let mut batch = ColumnBatch::default();
+                batch.extend_from(updates, rows);
+                charge_rows(rows.len());
+                keyed.push_batch(port, &batch, &mut output)?;
+            }
         }
         output.check_limits(0)?;
         send_event(Event::Applied { shard_index })?;
     }
     keyed.flush_step(&mut output)?;
-    send_event(Event::Rows(step.rows.finish()))?;
+    send_event(Event::Rows(step.rows.finish_step()))?;
     send_event(Event::Finished { keyed: Box::new(keyed), errors: step.errors })
 }
 
 impl<O: KeyedOperator> Operator for Sharded<O> {
-    fn push_row(&mut self, port: usize, row: &RowRef, diff: Diff, output: &mut Output) -> SqlResult<()> {
-        let Some(shard_set) = &mut self.shard_set else { return self.merged.push_row(port, row, diff, output) };
-        let update = Update { port, row, diff };
-        match self.merged.operator.encode_key(update, &mut shard_set.key, output)? {
-            true => shard_set.route_update(update, output),
-            false => Ok(()),
-        }
+    fn push_batch(&mut self, port: usize, batch: &ColumnBatch, output: &mut Output) -> SqlResult<()> {
+        let Some(shard_set) = &mut self.shard_set else { return self.merged.push_batch(port, batch, output) };
+        self.key_evaluators[port]
+            .visit_operands(batch, output, |keys, rows, output| shard_set.route_rows(port, batch, rows, keys, output))
+    }
+
+    fn set_needed_columns(&mut self, is_needed: &[bool]) {
+        let shards = self.shard_set.iter_mut().flat_map(|shard_set| &mut shard_set.shards);
+        shards.filter_map(|shard| shard.unstarted.as_mut()).for_each(|(keyed, _)| keyed.set_needed_columns(is_needed));
+        self.merged.set_needed_columns(is_needed);
+        self.key_evaluators = self.merged.create_key_evaluators();
+    }
+
+    fn list_input_columns(&self, port: usize, is_needed: &[bool]) -> Vec<usize> {
+        self.merged.list_input_columns(port, is_needed)
     }
 
     fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {

@@ -1,81 +1,65 @@
 //! Clamping of multiplicities, which implements `DISTINCT` and `EXCEPT ALL`.
 
-use tidemark_repr::{Diff, KeyPacker, SqlResult};
+use tidemark_expr::Mfp;
+use tidemark_repr::work::charge_rows;
+use tidemark_repr::{Diff, SqlResult};
 
-use super::RETAINED_LIST_CAPACITY;
-use super::keyed::{KeyedOperator, Update};
-use crate::graph::Output;
-use crate::state::{EqualRows, KeyTable, SlotIndex};
-
-#[derive(Default)]
-pub(crate) struct Group {
-    rows: EqualRows,
-    is_changed: bool,
-}
+use super::keyed::{KeyedOperator, Table};
+use super::operands::Updates;
+use crate::graph::{BATCH_ROWS, Output, RowEmitter};
+use crate::state::{Group, GroupChange, Slot};
 
 /// Clamps the total multiplicity of each set of SQL-equal rows to `0..=max_multiplicity`.
 pub(crate) struct Threshold {
+    arity: usize,
     max_multiplicity: Diff,
-    /// The changed groups, with their rows at the start of the step.
-    changed_groups: Vec<(SlotIndex, EqualRows)>,
+    changes: Vec<GroupChange>,
 }
 
 impl Threshold {
-    pub fn new(max_multiplicity: Diff) -> Self {
-        Self { max_multiplicity, changed_groups: Vec::new() }
+    pub fn new(arity: usize, max_multiplicity: Diff) -> Self {
+        Self { arity, max_multiplicity, changes: Vec::new() }
     }
-}
-
-fn emit_difference(previous: &EqualRows, current: &EqualRows, limit: Diff, output: &mut Output) -> SqlResult<()> {
-    if let (Some((previous_row, previous_count)), Some((row, count))) =
-        (previous.get_single_row(), current.get_single_row())
-        && (previous_count == 0 || previous_row == row)
-    {
-        return match count.clamp(0, limit) - previous_count.clamp(0, limit) {
-            0 => Ok(()),
-            diff => output.emit_row(row, diff),
-        };
-    }
-    let mut changes = current.select_rows(limit);
-    changes.extend((previous.select_rows(limit).into_iter()).map(|(row, count)| (row, -count)));
-    tidemark_repr::consolidate(&mut changes);
-    (changes.into_iter()).try_for_each(|(row, diff)| output.emit_row(row, diff))
 }
 
 impl KeyedOperator for Threshold {
     type State = Group;
+    type Cell = ();
 
-    fn encode_key(&mut self, update: Update, key: &mut KeyPacker, _: &mut Output) -> SqlResult<bool> {
-        key.pack(update.row);
-        Ok(true)
+    fn get_key_arity(&self) -> usize {
+        self.arity
     }
 
-    fn apply_update(
-        &mut self,
-        update: Update,
-        groups: &mut KeyTable<Self::State>,
-        slot_index: SlotIndex,
-        _: &mut Output,
-    ) -> SqlResult<()> {
-        let group = groups.get_value(slot_index);
-        if !group.is_changed {
-            group.is_changed = true;
-            self.changed_groups.push((slot_index, group.rows.clone()));
-        }
-        group.rows.update_row(update.row, update.diff);
+    fn project_operands(&self, _: usize, input: Mfp) -> Mfp {
+        input
+    }
+
+    fn apply_updates(&mut self, _: usize, updates: Updates, groups: &mut Table<Self>, _: &mut Output) -> SqlResult<()> {
+        let lookups = groups.find_or_insert_keys(updates.columns, updates.diffs.len());
+        groups.count_rows(&lookups, updates.diffs, &mut self.changes);
         Ok(())
     }
 
-    fn flush_step(&mut self, groups: &mut KeyTable<Self::State>, output: &mut Output) -> SqlResult<()> {
-        for (slot_index, previous) in self.changed_groups.drain(..) {
-            let group = groups.get_value(slot_index);
-            group.is_changed = false;
-            emit_difference(&previous, &group.rows, self.max_multiplicity, output)?;
-            if group.rows.is_empty() {
-                groups.remove_entry(slot_index);
+    fn flush_step(&mut self, groups: &mut Table<Self>, output: &mut Output) -> SqlResult<()> {
+        let mut emitter = RowEmitter::default();
+        for changes in std::mem::take(&mut self.changes).chunks(BATCH_ROWS) {
+            charge_rows(changes.len() / 4);
+            for change in changes {
+                let Slot { key, value: group } = groups.get_slot_mut(change.entry);
+                let [previous_count, count] =
+                    [change.previous_row_count, group.row_count].map(|count| count.clamp(0, self.max_multiplicity));
+                if let Some(encodings) = &mut group.encodings {
+                    let [previous, current] = encodings.replace_emitted(key, previous_count, count);
+                    let mut updates =
+                        Vec::from_iter(previous.into_iter().map(|(row, count)| (row, -count)).chain(current));
+                    tidemark_repr::consolidate(&mut updates);
+                    updates.iter().try_for_each(|(row, diff)| emitter.emit_row(row, *diff, output))?;
+                } else if count != previous_count {
+                    emitter.emit_row(key, count - previous_count, output)?;
+                }
             }
+            groups.finish_changes(changes);
         }
-        self.changed_groups.shrink_to(RETAINED_LIST_CAPACITY);
-        Ok(())
+        emitter.flush_rows(output)
     }
 }

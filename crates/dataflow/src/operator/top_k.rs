@@ -5,16 +5,21 @@
 //! full unless all later ones are empty. An update moves only as many rows across each boundary as
 //! its diff, so it costs `O(log n)` whatever the limit and the offset are. The output is the
 //! change of the middle tier.
+//!
+//! Most groups have a few rows. Such a group is one sorted list, and its selected rows follow from their positions.
 
-use tidemark_expr::{ColumnOrder, ScalarExpr};
+use tidemark_columnar::PackedRows;
+use tidemark_expr::{ColumnOrder, Mfp, ScalarExpr};
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::short_bytes::{are_bytes_equal, compare_bytes};
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Arena, Diff, KeyPacker, Row, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Arena, Diff, Row, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, prefetch_value};
 
-use super::keyed::{KeyedOperator, Update};
+use super::keyed::{KeyedOperator, Table};
+use super::operands::Updates;
 use crate::consolidation::take_consolidated;
 use crate::graph::Output;
-use crate::state::{KeyTable, OrderedMultiset, SlotIndex, SortEntry, SortEntryPacker};
+use crate::state::{OrderedMultiset, PackedEntries, PackedEntry, SortEntry, SortEntryPacker, split_sort_entry};
 
 /// Adding a row to a tier, which is an ordered tree, costs about this many hash operators.
 const TIER_COST_FACTOR: usize = 4;
@@ -26,6 +31,18 @@ const SELECTED: usize = 1;
 const REST: usize = 2;
 
 type Tiers = [OrderedMultiset; 3];
+
+/// The sort entries of one group. Every multiplicity is positive.
+pub(crate) enum GroupRows {
+    Sorted(PackedEntries),
+    Tiered(Box<Tiers>),
+}
+
+impl Default for GroupRows {
+    fn default() -> Self {
+        Self::Sorted(PackedEntries::default())
+    }
+}
 
 /// The tiers of one group during an update.
 struct Group<'a> {
@@ -107,6 +124,7 @@ impl Group<'_> {
 
 /// The rows at a range of positions within each group.
 pub(crate) struct TopK {
+    arity: usize,
     group_key: Vec<usize>,
     capacities: [Diff; 2],
     /// Without retractions, a row that is not selected never will be.
@@ -121,6 +139,7 @@ pub(crate) struct TopK {
 
 impl TopK {
     pub fn new(
+        arity: usize,
         group_key: &[usize],
         order: &[ColumnOrder],
         limit: &Option<ScalarExpr>,
@@ -130,6 +149,7 @@ impl TopK {
         let offset = evaluate_row_count(offset, "OFFSET", SqlState(*b"2201X"))?;
         let limit = evaluate_row_count(limit, "LIMIT", SqlState(*b"2201W"))?;
         Ok(Self {
+            arity,
             group_key: group_key.to_vec(),
             capacities: [offset.unwrap_or(0), limit.unwrap_or(Diff::MAX)],
             is_monotonic,
@@ -138,6 +158,73 @@ impl TopK {
             changes: RowBatchBuilder::new(),
             consolidated_bytes: 0,
         })
+    }
+
+    /// Adds `diff` copies of the sort `entry` to `rows`. Returns how many retracted copies were not present.
+    fn update_group(&mut self, rows: &mut GroupRows, entry: &[u8], diff: Diff) -> Diff {
+        let (capacities, keeps_rest) = (self.capacities, !self.is_monotonic);
+        match rows {
+            GroupRows::Sorted(entries) if diff < 0 || !entries.is_too_long() => self.update_list(entries, entry, diff),
+            GroupRows::Sorted(entries) => {
+                let mut tiers = Box::<Tiers>::default();
+                let mut group =
+                    Group { tiers: &mut tiers, capacities, keeps_rest, changes: &mut RowBatchBuilder::new() };
+                entries
+                    .iter()
+                    .for_each(|(_, stored)| group.insert_copies(&SortEntry::new(stored.bytes), stored.multiplicity));
+                *rows = GroupRows::Tiered(tiers);
+                self.update_group(rows, entry, diff)
+            }
+            GroupRows::Tiered(tiers) => {
+                let mut group = Group { tiers, capacities, keeps_rest, changes: &mut self.changes };
+                if diff > 0 {
+                    group.insert_copies(&SortEntry::new(entry), diff);
+                    return 0;
+                }
+                let missing_count = group.remove_copies(&SortEntry::new(entry), -diff);
+                if group.is_empty() {
+                    *rows = GroupRows::default();
+                }
+                missing_count
+            }
+        }
+    }
+
+    fn update_list(&mut self, entries: &mut PackedEntries, bytes: &[u8], diff: Diff) -> Diff {
+        let (start, end) = (self.capacities[0], self.capacities[0].saturating_add(self.capacities[SELECTED]));
+        let count_selected =
+            |position: Diff, count: Diff| (position + count).clamp(start, end) - position.clamp(start, end);
+        let (mut position, mut range, mut old_count) = (0, entries.get_end(), 0);
+        for (stored_range, stored) in entries.iter() {
+            if are_bytes_equal(stored.bytes, bytes) {
+                (range, old_count) = (stored_range, stored.multiplicity);
+                break;
+            } else if compare_bytes(stored.bytes, bytes).is_gt() {
+                range = stored_range.start..stored_range.start;
+                break;
+            }
+            position += stored.multiplicity;
+        }
+        if self.is_monotonic && position >= end {
+            return 0;
+        }
+        let multiplicity = (old_count + diff).max(0);
+        let offset = entries.replace_entry(range, PackedEntry { bytes, multiplicity, match_count: 0 });
+        let mut record_change =
+            |bytes, diff| self.changes.extend((diff != 0).then(|| (split_sort_entry(bytes).1, diff)));
+        record_change(bytes, count_selected(position, multiplicity) - count_selected(position, old_count));
+        let mut unselected_range = None;
+        for (range, later) in entries.iter_from(offset) {
+            let [before, after] =
+                [old_count, multiplicity].map(|count| count_selected(position + count, later.multiplicity));
+            record_change(later.bytes, after - before);
+            unselected_range = (position + multiplicity >= end).then_some(range);
+            position += later.multiplicity;
+        }
+        if let Some(range) = unselected_range.filter(|_| self.is_monotonic) {
+            entries.replace_entry(range, PackedEntry { bytes, multiplicity: 0, match_count: 0 });
+        }
+        multiplicity - old_count - diff
     }
 
     /// Consolidates the changes whenever they have doubled. Each input row can displace a selected one, so those of a
@@ -174,56 +261,60 @@ fn evaluate_row_count(expression: &Option<ScalarExpr>, clause: &str, state: SqlS
 }
 
 impl KeyedOperator for TopK {
-    type State = Tiers;
+    type State = GroupRows;
+    type Cell = ();
 
-    fn encode_key(&mut self, update: Update, key: &mut KeyPacker, _: &mut Output) -> SqlResult<bool> {
-        key.pack_columns(update.row, &self.group_key);
-        Ok(true)
+    fn get_key_arity(&self) -> usize {
+        self.group_key.len()
     }
 
-    fn prefetch_state(&self, tiers: &Tiers, update: Update) {
-        tiers.iter().for_each(|tier| tier.prefetch_row(update.row));
+    fn project_operands(&self, _: usize, input: Mfp) -> Mfp {
+        input.project(self.group_key.iter().copied().chain(0..self.arity))
     }
 
-    fn apply_update(
-        &mut self,
-        update: Update,
-        groups: &mut KeyTable<Self::State>,
-        slot_index: SlotIndex,
-        _: &mut Output,
-    ) -> SqlResult<()> {
-        let Update { row, mut diff, .. } = update;
-        if diff > 0 && !self.early_retractions.is_empty() {
-            diff = self.cancel_early_retractions(row, diff);
+    fn apply_updates(&mut self, _: usize, updates: Updates, groups: &mut Table<Self>, _: &mut Output) -> SqlResult<()> {
+        let (key_columns, columns) = updates.columns.split_at(self.get_key_arity());
+        let group_ids = groups.find_or_insert_keys(key_columns, updates.diffs.len()).entries;
+        for group_id in &group_ids {
+            match &groups.get_slot(*group_id).value {
+                GroupRows::Sorted(entries) => entries.prefetch_entries(),
+                GroupRows::Tiered(tiers) => prefetch_value(&**tiers),
+            }
         }
-        let entry = &SortEntry::new(self.entry_packer.pack_entry(row));
-        let previous_change_count = self.changes.len();
-        let mut group = Group {
-            tiers: groups.get_value(slot_index),
-            capacities: self.capacities,
-            keeps_rest: !self.is_monotonic,
-            changes: &mut self.changes,
-        };
-        if diff > 0 {
-            group.insert_copies(entry, diff);
-        } else if let missing_count @ 1.. = group.remove_copies(entry, -diff) {
-            *self.early_retractions.entry(row.to_row()).or_default() += missing_count;
+        let rows = PackedRows::pack_columns(columns, updates.diffs.len());
+        let mut entries = PackedRows::with_capacity(group_ids.len(), 2 * rows.get_byte_size());
+        for (index, (row, group_id)) in rows.iter().zip(&group_ids).enumerate() {
+            entries.push_concatenation(RowRef::from_bytes(self.entry_packer.pack_entry(row, columns, index)), None);
+            if let GroupRows::Tiered(tiers) = &groups.get_slot(*group_id).value {
+                tiers.iter().for_each(|tier| tier.prefetch_row(row));
+            }
         }
-        if group.is_empty() {
-            groups.remove_entry(slot_index);
+        for (index, (entry, &(mut diff))) in entries.iter().zip(updates.diffs).enumerate() {
+            if diff > 0 && !self.early_retractions.is_empty() {
+                diff = self.cancel_early_retractions(rows.get_row(index), diff);
+            }
+            let (previous_change_count, group) = (self.changes.len(), &mut groups.get_slot_mut(group_ids[index]).value);
+            if diff != 0
+                && let missing_count @ 1.. = self.update_group(group, entry.as_bytes(), diff)
+            {
+                *self.early_retractions.entry(rows.get_row(index).to_row()).or_default() += missing_count;
+            }
+            // Only an update that displaces a row has several changes.
+            if self.changes.len() > previous_change_count + 1 {
+                self.consolidate_large_changes();
+            }
         }
-        // Only an update that displaces a row has several changes.
-        if self.changes.len() > previous_change_count + 1 {
-            self.consolidate_large_changes();
-        }
+        groups.remove_unused(
+            &group_ids,
+            |rows| matches!(rows, GroupRows::Sorted(entries) if entries.get_entry_count() == 0),
+        );
         Ok(())
     }
 
-    fn flush_step(&mut self, _: &mut KeyTable<Self::State>, output: &mut Output) -> SqlResult<()> {
+    fn flush_step(&mut self, _: &mut Table<Self>, output: &mut Output) -> SqlResult<()> {
         if !self.changes.is_empty() {
-            for (row, diff) in &take_consolidated(&mut self.changes) {
-                output.emit_row(row, diff)?;
-            }
+            let changes = take_consolidated(&mut std::mem::take(&mut self.changes));
+            output.emit_rows(&changes)?;
         }
         self.consolidated_bytes = 0;
         self.early_retractions.shrink_to_fit();

@@ -11,15 +11,16 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 
 use smallvec::SmallVec;
-use tidemark_expr::{ColumnOrder, WindowExpr};
+use tidemark_columnar::PackedRows;
+use tidemark_expr::{ColumnOrder, Mfp, WindowExpr};
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Diff, Key, KeyPacker, Row, SqlResult};
+use tidemark_repr::{Diff, Key, Row, SqlResult};
 
-use super::RETAINED_LIST_CAPACITY;
-use super::keyed::{KeyedOperator, Update};
+use super::keyed::{KeyedOperator, Table};
+use super::operands::Updates;
 use super::window_function::{WindowFunctions, find_reach};
-use crate::graph::Output;
-use crate::state::{KeyTable, SlotIndex, SortEntryPacker};
+use crate::graph::{Output, RowEmitter};
+use crate::state::{EntryId, SortEntryPacker};
 
 #[derive(Default)]
 struct Copies {
@@ -35,12 +36,13 @@ pub(crate) struct WindowPartition {
 
 /// Appends one column per window function.
 pub(crate) struct Window {
+    input_arity: usize,
     partition_key: Vec<usize>,
     functions: WindowFunctions,
     /// The greatest distance at which a row affects another's output, if there is one.
     reach: Option<usize>,
     entry_packer: SortEntryPacker,
-    changed_slots: Vec<SlotIndex>,
+    changed_partitions: Vec<EntryId>,
     /// What the rows will take once each copy has its output. It refuses a huge multiplicity before that is allocated.
     row_bytes: usize,
 }
@@ -52,6 +54,7 @@ fn measure_copies(entry: &[u8], count: Diff) -> usize {
 
 impl Window {
     pub fn new(
+        input_arity: usize,
         partition_key: &[usize],
         order: &[ColumnOrder],
         peer_order: &[ColumnOrder],
@@ -59,40 +62,42 @@ impl Window {
     ) -> Self {
         let mut reaches = functions.iter().map(find_reach);
         Self {
+            input_arity,
             partition_key: partition_key.to_vec(),
             functions: WindowFunctions { functions: functions.to_vec(), order: order.to_vec() },
             reach: reaches.try_fold(0, |greatest, reach| Some(reach?.max(greatest))),
             entry_packer: SortEntryPacker::new(&[order, peer_order].concat()),
-            changed_slots: Vec::new(),
+            changed_partitions: Vec::new(),
             row_bytes: 0,
         }
     }
 
     fn flush_partition(
         &self,
-        partitions: &mut KeyTable<WindowPartition>,
-        slot_index: SlotIndex,
+        partitions: &mut Table<Self>,
+        partition_id: EntryId,
+        emitter: &mut RowEmitter,
         output: &mut Output,
     ) -> SqlResult<()> {
-        let partition = partitions.get_value(slot_index);
+        let partition = &mut partitions.get_slot_mut(partition_id).value;
         let changed_entries = std::mem::take(&mut partition.changed_entries);
         for entry in &changed_entries {
-            partition.retract_if_absent(entry, output)?;
+            partition.retract_if_absent(entry, emitter, output)?;
         }
         let row_count = partition.rows.len();
         let is_cheaper = |reach: &usize| changed_entries.len() * (4 * reach + 1) < row_count;
         if let Some(reach) = self.reach.filter(is_cheaper) {
             for entry in &changed_entries {
-                partition.update_neighbours(entry, reach, &self.functions, output)?;
+                partition.update_neighbours(entry, reach, &self.functions, emitter, output)?;
             }
         } else {
             charge_rows(row_count);
             let mut rows: Vec<_> = partition.rows.iter_mut().filter(is_present).collect();
             let all_rows = 0..rows.len();
-            update_outputs(&mut rows, all_rows, &self.functions, output)?;
+            update_outputs(&mut rows, all_rows, &self.functions, emitter, output)?;
         }
         if row_count == 0 {
-            partitions.remove_entry(slot_index);
+            partitions.remove_entry(partition_id);
         }
         Ok(())
     }
@@ -103,12 +108,12 @@ fn is_present((_, copies): &(&Key, &mut Copies)) -> bool {
 }
 
 impl WindowPartition {
-    fn retract_if_absent(&mut self, entry: &Key, output: &mut Output) -> SqlResult<()> {
+    fn retract_if_absent(&mut self, entry: &Key, emitter: &mut RowEmitter, output: &mut Output) -> SqlResult<()> {
         let Some(copies) = self.rows.get_mut(entry).filter(|copies| copies.count <= 0) else {
             return Ok(());
         };
         for result in copies.emitted.drain(..) {
-            output.emit_result(&result, -1)?;
+            emitter.emit_result(&result, -1, output)?;
         }
         if copies.count == 0 {
             self.rows.remove(entry);
@@ -122,6 +127,7 @@ impl WindowPartition {
         entry: &Key,
         reach: usize,
         functions: &WindowFunctions,
+        emitter: &mut RowEmitter,
         output: &mut Output,
     ) -> SqlResult<()> {
         let preceding = self.rows.range_mut::<Key, _>(..entry).rev();
@@ -132,7 +138,7 @@ impl WindowPartition {
             (self.rows.range_mut(bounds).filter(is_present)).take(preceding_count + 2 * reach + 1).collect();
         let end = rows.len().min(preceding_count + reach + 1);
         let updated = preceding_count.saturating_sub(reach)..end;
-        update_outputs(&mut rows, updated, functions, output)
+        update_outputs(&mut rows, updated, functions, emitter, output)
     }
 }
 
@@ -142,6 +148,7 @@ fn update_outputs(
     rows: &mut [(&Key, &mut Copies)],
     updated: Range<usize>,
     functions: &WindowFunctions,
+    emitter: &mut RowEmitter,
     output: &mut Output,
 ) -> SqlResult<()> {
     let entries: Vec<&[u8]> = (rows.iter())
@@ -155,10 +162,10 @@ fn update_outputs(
             continue;
         }
         for previous in &copies.emitted {
-            output.emit_result(previous, -1)?;
+            emitter.emit_result(previous, -1, output)?;
         }
         for result in &current {
-            output.emit_result(result, 1)?;
+            emitter.emit_result(result, 1, output)?;
         }
         copies.emitted = current;
     }
@@ -167,40 +174,48 @@ fn update_outputs(
 
 impl KeyedOperator for Window {
     type State = WindowPartition;
+    type Cell = ();
 
-    fn encode_key(&mut self, update: Update, key: &mut KeyPacker, _: &mut Output) -> SqlResult<bool> {
-        key.pack_columns(update.row, &self.partition_key);
-        Ok(true)
+    fn get_key_arity(&self) -> usize {
+        self.partition_key.len()
     }
 
-    fn apply_update(
+    fn project_operands(&self, _: usize, input: Mfp) -> Mfp {
+        input.project(self.partition_key.iter().copied().chain(0..self.input_arity))
+    }
+
+    fn apply_updates(
         &mut self,
-        update: Update,
-        partitions: &mut KeyTable<Self::State>,
-        slot_index: SlotIndex,
+        _: usize,
+        updates: Updates,
+        partitions: &mut Table<Self>,
         output: &mut Output,
     ) -> SqlResult<()> {
-        let Update { row, diff, .. } = update;
-        let partition = partitions.get_value(slot_index);
-        if partition.changed_entries.is_empty() {
-            self.changed_slots.push(slot_index);
+        let (key_columns, columns) = updates.columns.split_at(self.get_key_arity());
+        let partition_ids = partitions.find_or_insert_keys(key_columns, updates.diffs.len()).entries;
+        for (index, row) in PackedRows::pack_columns(columns, updates.diffs.len()).iter().enumerate() {
+            let partition = &mut partitions.get_slot_mut(partition_ids[index]).value;
+            if partition.changed_entries.is_empty() {
+                self.changed_partitions.push(partition_ids[index]);
+            }
+            let entry = Key::from_bytes(self.entry_packer.pack_entry(row, columns, index));
+            let copies = partition.rows.entry(entry.clone()).or_default();
+            self.row_bytes -= measure_copies(&entry, copies.count);
+            copies.count += updates.diffs[index];
+            self.row_bytes = (self.row_bytes).saturating_add(measure_copies(&entry, copies.count));
+            partition.changed_entries.push(entry);
+            // One update may stand for many copies, each of which gets its own output.
+            output.check_limits(self.row_bytes)?;
         }
-        let entry = Key::from_bytes(self.entry_packer.pack_entry(row));
-        let copies = partition.rows.entry(entry.clone()).or_default();
-        self.row_bytes -= measure_copies(&entry, copies.count);
-        copies.count += diff;
-        self.row_bytes = (self.row_bytes).saturating_add(measure_copies(&entry, copies.count));
-        partition.changed_entries.push(entry);
-        // One update may stand for many copies, each of which gets its own output.
-        output.check_limits(self.row_bytes)
+        Ok(())
     }
 
-    fn flush_step(&mut self, partitions: &mut KeyTable<Self::State>, output: &mut Output) -> SqlResult<()> {
-        while let Some(slot_index) = self.changed_slots.pop() {
-            self.flush_partition(partitions, slot_index, output)?;
+    fn flush_step(&mut self, partitions: &mut Table<Self>, output: &mut Output) -> SqlResult<()> {
+        let mut emitter = RowEmitter::default();
+        for partition_id in std::mem::take(&mut self.changed_partitions).into_iter().rev() {
+            self.flush_partition(partitions, partition_id, &mut emitter, output)?;
         }
-        self.changed_slots.shrink_to(RETAINED_LIST_CAPACITY);
-        Ok(())
+        emitter.flush_rows(output)
     }
 
     fn merge_shard(&mut self, shard: Self) {

@@ -9,7 +9,6 @@ use tidemark_expr::{
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Arena, Datum, Diff, Row, RowPacker, SqlResult};
 
-use super::reduce::append_arguments;
 use crate::graph::{Output, charge_row};
 use crate::state::split_sort_entry;
 
@@ -146,6 +145,28 @@ fn aggregate_floats(
         }
     }
     Ok(sequences)
+}
+
+/// Returns the positions of the arguments of `aggregate` in `columns`, to which it appends computed ones.
+/// Returns `None` if the aggregate's filter rejects the row.
+fn append_arguments<'a>(
+    aggregate: &'a AggregateExpr,
+    columns: &mut Vec<Datum<'a>>,
+    arena: &'a Arena,
+) -> SqlResult<Option<Range<usize>>> {
+    if let Some(filter) = &aggregate.filter
+        && !filter.evaluate_predicate(columns, arena)?
+    {
+        return Ok(None);
+    }
+    if let [ScalarExpr::Column(column)] = aggregate.arguments[..] {
+        return Ok(Some(column..column + 1));
+    }
+    let start = columns.len();
+    for argument in &aggregate.arguments {
+        columns.push(argument.evaluate(columns, arena)?);
+    }
+    Ok(Some(start..columns.len()))
 }
 
 /// An aggregate over a frame that moves forward. Each row is added once and retracted once.

@@ -5,84 +5,54 @@
 
 use std::collections::BTreeMap;
 
+use smallvec::SmallVec;
 use tidemark_repr::{Diff, Row, RowRef};
 
-/// The representations of one key with their multiplicities. Almost always there is only one.
-#[derive(Clone, Default)]
+/// Representations with positive multiplicities, in byte order.
+pub(crate) type SelectedRows = SmallVec<[(Row, Diff); 1]>;
+
+/// The representations of a key that has had several.
 pub(crate) struct EqualRows {
-    first: Row,
-    first_count: Diff,
-    /// Never empty, and without `first`. Boxed to keep the common case small.
-    #[allow(clippy::box_collection)]
-    others: Option<Box<BTreeMap<Row, Diff>>>,
+    /// No multiplicity is zero.
+    multiplicities: BTreeMap<Row, Diff>,
+    /// The representations in the output at the start of the step, unless all had the encoding of the slot's key.
+    emitted: Option<SelectedRows>,
 }
 
 impl EqualRows {
+    /// Creates a multiset with `multiplicity` copies of `row`.
+    pub fn new(row: &Row, multiplicity: Diff) -> Self {
+        Self {
+            multiplicities: (multiplicity != 0).then(|| (row.clone(), multiplicity)).into_iter().collect(),
+            emitted: None,
+        }
+    }
+
     /// Returns whether every multiplicity is zero.
-    #[inline]
     pub fn is_empty(&self) -> bool {
-        self.first_count == 0 && self.others.is_none()
+        self.multiplicities.is_empty()
     }
 
-    /// Adds `diff` to the multiplicity of `row`.
-    #[inline]
+    /// Adds `diff`, which is not zero, to the multiplicity of `row`.
     pub fn update_row(&mut self, row: &RowRef, diff: Diff) {
-        if *self.first == *row {
-            self.first_count += diff;
-        } else if self.is_empty() {
-            (self.first, self.first_count) = (row.to_row(), diff);
-        } else {
-            self.update_other_row(row, diff);
+        let row = row.to_row();
+        match self.multiplicities.get_mut(&row) {
+            Some(multiplicity) if *multiplicity == -diff => _ = self.multiplicities.remove(&row),
+            Some(multiplicity) => *multiplicity += diff,
+            None => _ = self.multiplicities.insert(row, diff),
         }
     }
 
-    /// Adds `diff` to the only representation that the key can have, which was added before.
-    #[inline]
-    pub fn update_only_row(&mut self, diff: Diff) {
-        self.first_count += diff;
-    }
-
-    #[cold]
-    fn update_other_row(&mut self, row: &RowRef, diff: Diff) {
-        let others = self.others.get_or_insert_default();
-        let count = others.entry(row.to_row()).or_default();
-        *count += diff;
-        if *count == 0 {
-            others.remove(row);
-        }
-        if others.is_empty() {
-            self.others = None;
-        }
-    }
-
-    /// Returns the only representation and its multiplicity, which may be zero or negative.
-    #[inline]
-    pub fn get_single_row(&self) -> Option<(&RowRef, Diff)> {
-        (self.others.is_none()).then_some((&self.first, self.first_count))
-    }
-
-    /// Returns the smallest representation with a positive multiplicity, if the total is positive.
-    #[inline]
-    pub fn get_representative(&self) -> Option<&RowRef> {
-        match self.get_single_row() {
-            Some((row, count)) => (count > 0).then_some(row),
-            None => self.select_rows(1).first().map(|(row, _)| *row),
-        }
-    }
-
-    /// Returns the smallest representations with positive multiplicities. Their multiplicities sum
-    /// to the smaller of `limit` and the total.
-    pub fn select_rows(&self, limit: Diff) -> Vec<(&RowRef, Diff)> {
-        let others = self.others.iter().flat_map(|others| others.iter());
-        let mut rows: Vec<(&RowRef, Diff)> =
-            others.map(|(row, count)| (&**row, *count)).chain([(&*self.first, self.first_count)]).collect();
-        rows.sort_unstable();
-        let mut remaining_count = limit.min(rows.iter().map(|(_, count)| count).sum());
-        rows.retain_mut(|(_, count)| {
-            *count = remaining_count.min(*count).max(0);
-            remaining_count -= *count;
-            *count > 0
-        });
-        rows
+    /// Selects the `row_count` smallest rows for the output, which the total multiplicity must reach. Returns the previous
+    /// selection and the new one. Before the first call, the output had `previous_count` copies of `first_key`.
+    pub fn replace_emitted(&mut self, first_key: &Row, previous_count: Diff, mut row_count: Diff) -> [SelectedRows; 2] {
+        let present = self.multiplicities.iter().filter(|(_, multiplicity)| **multiplicity > 0);
+        let selected = SelectedRows::from_iter(present.map_while(|(row, multiplicity)| {
+            let copy_count = row_count.min(*multiplicity);
+            row_count -= copy_count;
+            (copy_count > 0).then(|| (row.clone(), copy_count))
+        }));
+        let list_first_key = || (previous_count > 0).then(|| (first_key.clone(), previous_count)).into_iter().collect();
+        [self.emitted.replace(selected.clone()).unwrap_or_else(list_first_key), selected]
     }
 }

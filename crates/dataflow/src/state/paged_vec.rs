@@ -2,67 +2,71 @@
 
 use tidemark_repr::WorkingSet;
 
-use std::ops::{Index, IndexMut};
+/// One less than a power of two, so that a page and the allocator's tag fit a size class.
+const PAGE_LENGTH: usize = 255;
 
-const PAGE_LENGTH: usize = 256;
+/// A batch reads most of the addresses of this many pages.
+const MAX_PREFETCHED_PAGE_COUNT: usize = 32;
 
+/// A sequence of records, each of which has the same number of elements.
+///
 /// All pages but the last are full. The first one grows like a vector, because most tables are small.
-#[derive(Default)]
 pub(super) struct PagedVec<T> {
     pages: Vec<Vec<T>>,
-    length: usize,
+    record_count: usize,
+    record_length: usize,
 }
 
 impl<T> PagedVec<T> {
-    #[inline]
-    pub fn len(&self) -> usize {
-        self.length
+    pub fn new(record_length: usize) -> Self {
+        Self { pages: Vec::new(), record_count: 0, record_length }
     }
 
     #[inline]
-    pub fn get(&self, index: usize) -> Option<&T> {
-        self.pages.get(index / PAGE_LENGTH)?.get(index % PAGE_LENGTH)
+    pub fn len(&self) -> usize {
+        self.record_count
+    }
+
+    #[inline(always)]
+    pub fn get_record(&self, index: u32) -> &[T] {
+        let start = index as usize % PAGE_LENGTH * self.record_length;
+        &self.pages[index as usize / PAGE_LENGTH][start..start + self.record_length]
+    }
+
+    #[inline(always)]
+    pub fn get_record_mut(&mut self, index: u32) -> &mut [T] {
+        let start = index as usize % PAGE_LENGTH * self.record_length;
+        &mut self.pages[index as usize / PAGE_LENGTH][start..start + self.record_length]
     }
 
     pub fn list_working_set(&self, working_set: &mut WorkingSet) {
-        working_set.add_buffer(&self.pages);
+        if self.pages.len() <= MAX_PREFETCHED_PAGE_COUNT {
+            working_set.add_value(&self.pages[..]);
+        }
     }
 
-    pub fn push(&mut self, value: T) {
-        if self.length.is_multiple_of(PAGE_LENGTH) {
-            self.pages.push(Vec::with_capacity(self.length.min(PAGE_LENGTH)));
+    /// Appends a record. `create_element` receives the index of each element in it.
+    #[inline]
+    pub fn push_record(&mut self, create_element: impl FnMut(usize) -> T) {
+        if self.record_count.is_multiple_of(PAGE_LENGTH) {
+            self.pages.push(Vec::with_capacity(self.record_count.min(PAGE_LENGTH) * self.record_length));
         }
-        self.pages[self.length / PAGE_LENGTH].push(value);
-        self.length += 1;
+        let page = &mut self.pages[self.record_count / PAGE_LENGTH];
+        if page.len() == page.capacity() {
+            page.reserve_exact(page.len() + self.record_length);
+        }
+        page.extend((0..self.record_length).map(create_element));
+        self.record_count += 1;
     }
 
-    /// Fills the last page with default values, and appends `other`. Returns the index of its first element.
-    pub fn append_pages(&mut self, other: Self) -> usize
-    where
-        T: Default,
-    {
-        while !self.length.is_multiple_of(PAGE_LENGTH) {
-            self.push(T::default());
+    /// Fills the last page with records from `create_element`, and appends `other`. Returns the index of its first record.
+    pub fn append_pages(&mut self, other: Self, mut create_element: impl FnMut(usize) -> T) -> usize {
+        while !self.record_count.is_multiple_of(PAGE_LENGTH) {
+            self.push_record(&mut create_element);
         }
-        let offset = self.length;
+        let offset = self.record_count;
         self.pages.extend(other.pages);
-        self.length += other.length;
+        self.record_count += other.record_count;
         offset
-    }
-}
-
-impl<T> Index<usize> for PagedVec<T> {
-    type Output = T;
-
-    #[inline]
-    fn index(&self, index: usize) -> &T {
-        &self.pages[index / PAGE_LENGTH][index % PAGE_LENGTH]
-    }
-}
-
-impl<T> IndexMut<usize> for PagedVec<T> {
-    #[inline]
-    fn index_mut(&mut self, index: usize) -> &mut T {
-        &mut self.pages[index / PAGE_LENGTH][index % PAGE_LENGTH]
     }
 }

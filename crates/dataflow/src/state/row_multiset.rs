@@ -1,123 +1,193 @@
 //! An unordered multiset of encoded rows, with constant-time updates.
+//!
+//! A small one is one packed list. A large one is a hash table whose buckets are such lists, so an update of a short row
+//! reads one cache line. No stored multiplicity is zero. One is negative while a retraction precedes its insertion
+//! within a step.
 
-use tidemark_repr::prefetchable_table::{PrefetchableTable, TableEntry};
-use tidemark_repr::{Diff, Row, RowRef, prefetch_value};
+use std::hash::BuildHasher;
+use std::sync::LazyLock;
 
-/// The largest number of distinct rows that is searched linearly.
-const MAX_VECTOR_LENGTH: usize = 8;
+use tidemark_repr::hash::RandomState;
+use tidemark_repr::short_bytes::are_bytes_equal;
+use tidemark_repr::work::charge_rows;
+use tidemark_repr::{Diff, RowRef, prefetch_value};
 
-/// One distinct row of a [`RowMultiset`].
-pub(crate) struct StoredRow {
-    pub row: Row,
-    /// Never zero. It is negative while a retraction precedes its insertion within a step.
-    pub multiplicity: Diff,
-    /// The total multiplicity of the row's join partners, where the join tracks it per row.
-    pub match_count: Diff,
+use super::packed_entries::{MAX_ENTRY_COUNT, PackedEntries, PackedEntry};
+use super::shorten_hash;
+
+/// How many buckets ahead a scan prefetches.
+const SCAN_PREFETCH_DISTANCE: usize = 8;
+
+/// The rows of one join input that share a key.
+pub(crate) enum RowMultiset {
+    List(PackedEntries),
+    Table(Table),
 }
 
-impl TableEntry for StoredRow {
-    type Key = RowRef;
+/// It has between a quarter of a row and two rows per bucket. It is packed to leave room for the tag of its enum.
+#[repr(C, packed(4))]
+pub(crate) struct Table {
+    row_count: u32,
+    buckets: Box<[PackedEntries]>,
+}
 
-    #[inline]
-    fn get_key(&self) -> &RowRef {
-        &self.row
+impl Table {
+    #[inline(always)]
+    fn get_buckets(&self) -> &[PackedEntries] {
+        &(*self.buckets)[..]
+    }
+
+    #[inline(always)]
+    fn get_buckets_mut(&mut self) -> &mut [PackedEntries] {
+        &mut (*self.buckets)[..]
     }
 }
 
-/// The rows of one join input that share a key.
-#[derive(Default)]
-pub(crate) enum RowMultiset {
-    #[default]
-    Empty,
-    Single(StoredRow),
-    Vector(Vec<StoredRow>),
-    Table(PrefetchableTable<StoredRow>),
+const _: () = assert!(size_of::<RowMultiset>() == 24);
+
+impl Default for RowMultiset {
+    #[inline]
+    fn default() -> Self {
+        Self::List(PackedEntries::default())
+    }
+}
+
+/// The hash includes `bucket_count`. Otherwise the first rows of a scan would crowd a smaller table that they fill.
+#[inline(always)]
+fn find_bucket(row: &[u8], bucket_count: usize) -> usize {
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+    (shorten_hash(HASHER.hash_one((RowRef::from_bytes(row), bucket_count))) as usize * bucket_count) >> u32::BITS
+}
+
+/// Applies `update` to `entries`, and returns the change in their number.
+#[inline(always)]
+fn update_list(entries: &mut PackedEntries, update: PackedEntry<'_>) -> i32 {
+    for (range, stored) in entries.iter() {
+        if are_bytes_equal(stored.bytes, update.bytes) {
+            let (multiplicity, match_count) = (stored.multiplicity + update.multiplicity, stored.match_count);
+            entries.replace_entry(range, PackedEntry { multiplicity, match_count, ..update });
+            return -i32::from(multiplicity == 0);
+        }
+    }
+    entries.push_entry(update);
+    1
 }
 
 impl RowMultiset {
     /// Returns the number of distinct rows.
-    #[inline]
+    #[inline(always)]
     pub fn get_row_count(&self) -> usize {
         match self {
-            Self::Empty => 0,
-            Self::Single(_) => 1,
-            Self::Vector(rows) => rows.len(),
-            Self::Table(table) => table.len(),
+            Self::List(entries) => entries.get_entry_count(),
+            Self::Table(table) => table.row_count as usize,
         }
     }
 
-    /// Starts loading what an update of `row` reads.
-    #[inline]
-    pub fn prefetch_row(&self, row: &RowRef) {
-        match self {
-            Self::Table(table) => table.prefetch_entry(row),
-            _ => self.prefetch_all_rows(),
-        }
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.get_row_count() == 0
+    }
+
+    /// Starts loading the list or the bucket of `row`. Returns the bucket, whose entries can need a further load.
+    #[inline(always)]
+    pub fn prefetch_row(&self, row: &RowRef) -> Option<&PackedEntries> {
+        let Self::Table(table) = self else {
+            self.prefetch_all_rows();
+            return None;
+        };
+        let buckets = table.get_buckets();
+        Some(&buckets[find_bucket(row.as_bytes(), buckets.len())]).inspect(|bucket| prefetch_value(*bucket))
     }
 
     /// Starts loading the rows of a small multiset.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_all_rows(&self) {
-        match self {
-            Self::Single(stored) if stored.row.get_heap_size() > 0 => prefetch_value(&*stored.row),
-            Self::Vector(rows) => prefetch_value(&rows[..]),
-            Self::Empty | Self::Single(_) | Self::Table(_) => {}
+        if let Self::List(entries) = self {
+            entries.prefetch_entries();
         }
     }
 
-    /// Adds `diff` to the multiplicity of `row`. A new row starts with `match_count`.
-    pub fn update_row(&mut self, row: &RowRef, diff: Diff, match_count: Diff) {
-        let create_row = || StoredRow { row: row.to_row(), multiplicity: diff, match_count };
-        match self {
-            Self::Empty => *self = Self::Single(create_row()),
-            Self::Single(stored) if *stored.row == *row => {
-                stored.multiplicity += diff;
-                if stored.multiplicity == 0 {
-                    *self = Self::Empty;
-                }
-            }
-            Self::Single(_) => {
-                if let Self::Single(stored) = std::mem::take(self) {
-                    *self = Self::Vector(vec![stored, create_row()]);
-                }
-            }
-            Self::Vector(rows) => {
-                match rows.iter().position(|stored| *stored.row == *row) {
-                    Some(index) if rows[index].multiplicity == -diff => {
-                        rows.swap_remove(index);
-                    }
-                    Some(index) => rows[index].multiplicity += diff,
-                    None => rows.push(create_row()),
-                }
-                if rows.len() > MAX_VECTOR_LENGTH {
-                    *self = Self::Table(PrefetchableTable::from_entries(rows.drain(..)));
-                } else if rows.len() <= 1 {
-                    *self = rows.pop().map_or(Self::Empty, Self::Single);
-                }
-            }
-            Self::Table(table) => {
-                let add_diff = |stored: &mut StoredRow| {
-                    stored.multiplicity += diff;
-                    stored.multiplicity != 0
-                };
-                let was_present = table.update_entry(row, add_diff);
-                if !was_present {
-                    table.insert_entry(create_row());
-                } else if table.len() <= MAX_VECTOR_LENGTH / 2 {
-                    *self = Self::Vector(table.take_entries().collect());
-                }
-            }
-        }
-    }
-
-    /// Calls `visit` on each distinct row until it fails. `visit` may change only `match_count`.
+    /// Adds `diff`, which is not zero, to the multiplicity of `row`. A new row starts with `match_count`.
     #[inline]
-    pub fn visit_rows<E>(&mut self, visit: impl FnMut(&mut StoredRow) -> Result<(), E>) -> Result<(), E> {
-        match self {
-            Self::Empty => Ok(()),
-            Self::Single(row) => std::iter::once(row).try_for_each(visit),
-            Self::Vector(rows) => rows.iter_mut().try_for_each(visit),
-            Self::Table(table) => table.iter_mut().try_for_each(visit),
+    pub fn update_row(&mut self, row: &RowRef, diff: Diff, match_count: Diff) {
+        let update = PackedEntry { bytes: row.as_bytes(), multiplicity: diff, match_count };
+        let needs_resize = match self {
+            Self::List(entries) => update_list(entries, update) > 0 && entries.is_too_long(),
+            Self::Table(table) => {
+                let (bucket_count, buckets) = (table.get_buckets().len(), table.get_buckets_mut());
+                let change = update_list(&mut buckets[find_bucket(update.bytes, bucket_count)], update);
+                table.row_count =
+                    table.row_count.checked_add_signed(change).expect("a key has fewer than u32::MAX rows");
+                !(bucket_count.div_ceil(4)..=2 * bucket_count).contains(&(table.row_count as usize))
+            }
+        };
+        if needs_resize {
+            self.resize_table();
         }
+    }
+
+    #[cold]
+    fn resize_table(&mut self) {
+        let (mut previous, row_count);
+        (row_count, previous) = (self.get_row_count(), std::mem::take(self));
+        if row_count > MAX_ENTRY_COUNT / 4 || matches!(previous, Self::List(_)) {
+            let buckets = (0..row_count * 3 / 2).map(|_| PackedEntries::default()).collect();
+            *self = Self::Table(Table { row_count: row_count as u32, buckets });
+        }
+        let (sources, targets) = (previous.get_buckets_mut(), self.get_buckets_mut());
+        for sources in sources.chunks_mut(2 * SCAN_PREFETCH_DISTANCE) {
+            charge_rows(sources.len());
+            sources.iter().for_each(PackedEntries::prefetch_entries);
+            for (_, entry) in sources.iter().flat_map(PackedEntries::iter) {
+                prefetch_value(&targets[find_bucket(entry.bytes, targets.len())]);
+            }
+            for source in sources.iter_mut().map(std::mem::take) {
+                source.iter().for_each(|(_, entry)| targets[find_bucket(entry.bytes, targets.len())].push_entry(entry));
+            }
+        }
+    }
+
+    fn get_buckets_mut(&mut self) -> &mut [PackedEntries] {
+        match self {
+            Self::List(entries) => std::slice::from_mut(entries),
+            Self::Table(table) => table.get_buckets_mut(),
+        }
+    }
+
+    /// Calls `visit` with each distinct row and its multiplicity until it fails.
+    #[inline(always)]
+    pub fn visit_rows<E>(&self, mut visit: impl FnMut(&RowRef, Diff) -> Result<(), E>) -> Result<(), E> {
+        let buckets = match self {
+            Self::List(entries) => std::slice::from_ref(entries),
+            Self::Table(table) => table.get_buckets(),
+        };
+        for (index, entries) in buckets.iter().enumerate() {
+            buckets.get(index + SCAN_PREFETCH_DISTANCE).inspect(|later| later.prefetch_entries());
+            for (_, entry) in entries.iter() {
+                visit(RowRef::from_bytes(entry.bytes), entry.multiplicity)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::visit_rows`], but `visit` can also change the match count of each row.
+    pub fn update_match_counts<E>(
+        &mut self,
+        mut visit: impl FnMut(&RowRef, Diff, &mut Diff) -> Result<(), E>,
+    ) -> Result<(), E> {
+        for entries in self.get_buckets_mut() {
+            let mut offset = 0;
+            while let Some((range, entry)) = entries.iter_from(offset).next() {
+                let PackedEntry { bytes, multiplicity, mut match_count } = entry;
+                visit(RowRef::from_bytes(bytes), multiplicity, &mut match_count)?;
+                offset = if match_count == entry.match_count {
+                    range.end
+                } else {
+                    let row = RowRef::from_bytes(bytes).to_row();
+                    entries.replace_entry(range, PackedEntry { bytes: row.as_bytes(), multiplicity, match_count })
+                };
+            }
+        }
+        Ok(())
     }
 }

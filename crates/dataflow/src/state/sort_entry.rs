@@ -3,6 +3,7 @@
 //! An entry is the sort key, the row and the length of the sort key. Sort keys are prefix-free, and
 //! so are rows of one arity, so the trailing length never decides a comparison.
 
+use tidemark_columnar::Column;
 use tidemark_expr::ColumnOrder;
 use tidemark_repr::{KeyPacker, RowRef};
 
@@ -25,12 +26,12 @@ impl SortEntryPacker {
         }
     }
 
-    /// Returns the entry of `row`.
+    /// Returns the entry of `row`, which has the values at `index` in `columns`.
     #[inline]
-    pub fn pack_entry(&mut self, row: &RowRef) -> &[u8] {
+    pub fn pack_entry(&mut self, row: &RowRef, columns: &[&Column], index: usize) -> &[u8] {
         self.packer.clear();
         for order in &self.order {
-            let datum = row.get_datum(order.column);
+            let datum = columns[order.column].get_datum(index);
             (self.packer).push_ordered(datum, order.descending, order.nulls_first);
         }
         let key_length = self.packer.as_bytes().len();
@@ -68,7 +69,10 @@ mod tests {
         let mut packer = SortEntryPacker::new(&[ColumnOrder { column: 0, descending: true, nulls_first: false }]);
         for text_length in 0..600 {
             let row = Row::pack([Datum::Text(&"x".repeat(text_length)), Datum::Int(-1)]);
-            assert_eq!(split_sort_entry(packer.pack_entry(&row)).1, &*row);
+            assert_eq!(
+                split_sort_entry(packer.pack_entry(&row, &[&Column::from_iter(row.iter().take(1))], 0)).1,
+                &*row
+            );
         }
     }
 }

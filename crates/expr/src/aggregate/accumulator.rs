@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tidemark_repr::{Arena, Datum, Diff, Key, Row, SqlResult, consolidate};
+use tidemark_repr::{Arena, Datum, Diff, Key, Row, ScalarType, SqlResult, consolidate};
 
 use super::collect::finish_collection;
 use super::extremes::ExtremeMultiset;
@@ -81,16 +81,28 @@ impl Accumulator {
         left == right || matches!((left.kind, right.kind), (Min | Max, Min | Max) | (Sum(_) | Avg(_), Sum(_) | Avg(_)))
     }
 
-    /// If an update of `arguments` would wait for memory, starts loading that and returns a copy of the only argument.
-    /// Updates commute, so the caller can apply this one later.
+    /// Starts loading the memory outside the state that an update of `argument` reads.
     #[inline(always)]
-    pub fn prefetch_update(&self, arguments: &[Datum<'_>]) -> Option<Datum<'static>> {
-        let (State::Words(_, words) | State::DistinctWords(_, words, _), [value]) = (&self.0, arguments) else {
-            return None;
-        };
-        let (word_type, word) = WordType::split_datum(*value)?;
-        words.prefetch_element(&word);
-        Some(word_type.build_datum(word))
+    pub fn prefetch_update(&self, argument: Datum<'_>) {
+        if let State::Words(_, words) | State::DistinctWords(_, words, _) = &self.0
+            && let Some((_, word)) = WordType::split_datum(argument)
+        {
+            words.prefetch_element(&word);
+        }
+    }
+
+    /// Like [`update`](Self::update) for an integer, whose scale is zero, or for a numeric.
+    ///
+    /// # Panics
+    ///
+    /// Unless the aggregate is `count`, `sum` or `avg` without `DISTINCT`.
+    #[inline(always)]
+    pub fn update_decimal(&mut self, coefficient: i64, scale: u8, diff: Diff) {
+        match &mut self.0 {
+            State::Count(count) => *count = count.wrapping_add(diff),
+            State::Sum(sum) => sum.add(scale.into(), coefficient.into(), diff, diff),
+            _ => panic!("the accumulator is neither a count nor a sum"),
+        }
     }
 
     /// Adds `diff` occurrences of `arguments`.
@@ -176,6 +188,21 @@ impl Accumulator {
                 distinct.encodings.values().flatten().for_each(|(row, diff)| sink(&row.unpack(), *diff));
             }
             State::Sum(_) | State::Moments(_) => {}
+        }
+    }
+
+    /// Returns the result of [`finish`](Self::finish) if it is a count, or a sum that fits 64 bits: an integer, or the
+    /// coefficient and the scale of a numeric.
+    #[inline(always)]
+    pub fn finish_as_word(&self, function: &AggregateFunction) -> Option<(i64, Option<u8>)> {
+        match (&self.0, &function.kind) {
+            (State::Count(count), _) => Some((*count, None)),
+            (State::DistinctWords(.., distinct_count), _) => Some(((*distinct_count).into(), None)),
+            (State::Sum(sum), AggregateKind::Sum(ScalarType::Int8)) => Some((sum.get_decimal_total()?.0, None)),
+            (State::Sum(sum), AggregateKind::Sum(ScalarType::Numeric(_))) => {
+                sum.get_decimal_total().map(|(coefficient, scale)| (coefficient, Some(scale)))
+            }
+            _ => None,
         }
     }
 

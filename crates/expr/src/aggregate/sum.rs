@@ -219,8 +219,8 @@ impl Sum {
         }
     }
 
-    #[inline]
-    fn add(&mut self, bin_index: u16, value: i128, factor: Diff, added_count: Diff) {
+    #[inline(always)]
+    pub fn add(&mut self, bin_index: u16, value: i128, factor: Diff, added_count: Diff) {
         if let Self::Single { index, count, high, low } = self
             && (*index == bin_index || (*count, *high, *low) == (0, 0, 0))
             && let Some(product) = match i64::try_from(value) {
@@ -264,6 +264,13 @@ impl Sum {
             Self::Single { count, .. } => *count,
             Self::Multiple(bins) => bins.count_inputs(),
         }
+    }
+
+    /// Returns the coefficient and the scale of a sum of integers or numerics, if it has inputs of one scale and fits 64 bits.
+    #[inline(always)]
+    pub fn get_decimal_total(&self) -> Option<(i64, u8)> {
+        let Self::Single { index, count, high, low } = *self else { return None };
+        i64::try_from(join_halves(high, low)).ok().zip(u8::try_from(index).ok()).filter(|_| count != 0)
     }
 
     #[inline(always)]

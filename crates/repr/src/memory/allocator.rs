@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicIsize, Ordering};
 
-use super::block_cache::CachingAllocator;
+use super::block_cache::{CachingAllocator, MAX_CLASS_BYTES, find_class};
 
 /// The position of an account's balance in [`BALANCES`].
 pub(super) type AccountIndex = u32;
@@ -20,9 +20,6 @@ pub(super) const DEFAULT_ACCOUNT_INDEX: AccountIndex = 0;
 pub(super) const MAX_ACCOUNT_COUNT: usize = 1 << 22;
 /// A thread updates the shared balance once its own sum reaches this size.
 const MAX_PENDING_BYTES: usize = 64 << 10;
-/// Up to this size, mimalloc's size classes are at most [`SMALL_CLASS_STEP_BYTES`] apart.
-const MAX_SMALL_CLASS_BYTES: usize = 128;
-const SMALL_CLASS_STEP_BYTES: usize = 16;
 
 #[global_allocator]
 static ALLOCATOR: AccountingAllocator = AccountingAllocator;
@@ -161,7 +158,7 @@ struct AccountingAllocator;
 #[inline(always)]
 fn compute_block_bytes(size: usize) -> isize {
     match size + ALLOCATION_TAG_BYTES {
-        tagged_size @ ..=MAX_SMALL_CLASS_BYTES => tagged_size.next_multiple_of(SMALL_CLASS_STEP_BYTES).cast_signed(),
+        tagged_size @ ..=MAX_CLASS_BYTES => find_class(tagged_size).1.cast_signed(),
         tagged_size => mimalloc::good_size(tagged_size).cast_signed(),
     }
 }

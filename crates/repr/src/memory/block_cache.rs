@@ -15,7 +15,7 @@ use mimalloc::MiMalloc;
 
 /// The alignment of all classes, and the least distance between two.
 const CLASS_STEP_BYTES: usize = 16;
-const MAX_CLASS_BYTES: usize = 16 << 10;
+pub(super) const MAX_CLASS_BYTES: usize = 16 << 10;
 const CLASS_COUNT: usize = find_class(MAX_CLASS_BYTES).0 + 1;
 /// A stack has at most this size and [`MAX_STACK_LENGTH`] blocks, because each block keeps its page resident.
 const MAX_STACK_BYTES: usize = 32 << 10;
@@ -24,7 +24,7 @@ const MAX_STACK_LENGTH: usize = 128;
 /// Returns the index and the size of the class of `size` bytes. Like mimalloc's, the classes above 128 bytes divide each
 /// doubling into four, so the rounding wastes no further memory.
 #[inline(always)]
-const fn find_class(size: usize) -> (usize, usize) {
+pub(super) const fn find_class(size: usize) -> (usize, usize) {
     let last_step = size.saturating_sub(1) / CLASS_STEP_BYTES;
     let shift = (last_step | 4).ilog2() as usize - 2;
     (4 * shift + (last_step >> shift), (((last_step >> shift) + 1) << shift) * CLASS_STEP_BYTES)
@@ -51,6 +51,9 @@ struct BlockStack {
 thread_local! {
     static STACKS: [BlockStack; CLASS_COUNT] =
         const { [const { BlockStack { top: Cell::new(std::ptr::null_mut()), spare_length: Cell::new(0) } }; CLASS_COUNT] };
+    static IS_ENABLED: Cell<bool> = const { Cell::new(false) };
+    /// The blocks that full stacks have refused in the current [`BlockCacheScope`].
+    static OVERFLOW_COUNT: Cell<usize> = const { Cell::new(0) };
     static EXIT_HANDLER: ExitHandler = ExitHandler::open_stacks();
 }
 
@@ -95,15 +98,19 @@ impl ExitHandler {
         });
         Self
     }
+
+    fn free_blocks() {
+        Self::visit_stacks(|stack, layout| {
+            // SAFETY: mimalloc has allocated each block of the stack with `layout`.
+            std::iter::from_fn(|| stack.pop_block()).for_each(|block| unsafe { MiMalloc.dealloc(block, layout) });
+        });
+    }
 }
 
 impl Drop for ExitHandler {
     fn drop(&mut self) {
-        Self::visit_stacks(|stack, layout| {
-            // SAFETY: mimalloc has allocated each block of the stack with `layout`.
-            std::iter::from_fn(|| stack.pop_block()).for_each(|block| unsafe { MiMalloc.dealloc(block, layout) });
-            stack.spare_length.set(0);
-        });
+        Self::free_blocks();
+        Self::visit_stacks(|stack, _| stack.spare_length.set(0));
     }
 }
 
@@ -111,7 +118,34 @@ impl Drop for ExitHandler {
 /// allocations are short-lived. On one that frees long-lived state, the blocks would keep many pages resident.
 /// `journal/decisions/cost-per-read.md` has the gain.
 pub fn enable_block_cache() {
-    EXIT_HANDLER.with(|_| ());
+    IS_ENABLED.set(EXIT_HANDLER.try_with(|_| ()).is_ok());
+}
+
+/// Like [`enable_block_cache`] until it is dropped, for a thread that also frees long-lived state. A scope that has freed
+/// many more blocks than the stacks take empties them. Scopes must end in reverse order, on their own thread.
+#[must_use = "blocks are cached only while the scope exists"]
+pub struct BlockCacheScope {
+    was_enabled: bool,
+}
+
+impl BlockCacheScope {
+    /// Starts a scope.
+    #[inline]
+    pub fn enter() -> Self {
+        let was_enabled = IS_ENABLED.get();
+        enable_block_cache();
+        Self { was_enabled }
+    }
+}
+
+impl Drop for BlockCacheScope {
+    #[inline]
+    fn drop(&mut self) {
+        IS_ENABLED.set(self.was_enabled);
+        if !self.was_enabled && OVERFLOW_COUNT.replace(0) > 4 * MAX_STACK_LENGTH {
+            ExitHandler::free_blocks();
+        }
+    }
 }
 
 /// mimalloc behind the stacks of the calling thread.
@@ -122,7 +156,8 @@ unsafe impl GlobalAlloc for CachingAllocator {
     #[inline(always)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let (class, layout) = round_layout(layout);
-        let block = class.and_then(|class| STACKS.with(|stacks| stacks[class].pop_block()));
+        let block =
+            class.filter(|_| IS_ENABLED.get()).and_then(|class| STACKS.with(|stacks| stacks[class].pop_block()));
         block.unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
     }
 
@@ -151,7 +186,9 @@ unsafe impl GlobalAlloc for CachingAllocator {
     #[inline(always)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let (class, layout) = round_layout(layout);
+        let class = class.filter(|_| IS_ENABLED.get());
         if !class.is_some_and(|class| STACKS.with(|stacks| unsafe { stacks[class].try_push_block(block) })) {
+            OVERFLOW_COUNT.set(OVERFLOW_COUNT.get().wrapping_add(class.is_some().into()));
             unsafe { MiMalloc.dealloc(block, layout) }
         }
     }

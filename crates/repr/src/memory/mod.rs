@@ -27,5 +27,5 @@ mod reservation;
 
 pub use account::{MemoryAccount, MemoryKind, MemoryUsage, NodeMemory, NodeScope};
 pub use allocator::{ALLOCATION_TAG_BYTES, AccountScope, measure_retained_bytes, release_free_memory};
-pub use block_cache::enable_block_cache;
+pub use block_cache::{BlockCacheScope, enable_block_cache};
 pub use reservation::{MemoryPool, MemoryReservation, SMALL_RESERVATION_BYTES};
