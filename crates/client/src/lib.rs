@@ -31,7 +31,7 @@ pub use peek::{
     MAX_PREFETCH_PEEK_COUNT, PeekCall, PeekClient, PeekGateway, Prefetch, ResponseBatch, concatenate_batches,
 };
 pub use stream::{
-    SnapshotAdmission, SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, UpdateStream,
+    IdleReader, SnapshotAdmission, SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, UpdateStream,
 };
 pub use write::{CommitGate, ReadReservation, WriteClient};
 

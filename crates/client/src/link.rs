@@ -22,6 +22,8 @@ const PENALTY_DURATION: Duration = Duration::from_millis(500);
 pub(crate) trait Route: Sized + Send + 'static {
     type Request: Message;
     type Response: Message;
+    /// What all links of a pool share.
+    type Context: Clone + Default + Send + Sync;
 
     /// Receives all messages that one read from the socket has completed, in order.
     fn dispatch_responses(link: &Link<Self>, responses: impl Iterator<Item = Self::Response>);
@@ -39,6 +41,7 @@ enum Transport<Request> {
 /// One connection attempt to one incarnation of a worker.
 pub(crate) struct Link<R: Route> {
     pub node: NodeId,
+    pub context: R::Context,
     incarnation: u64,
     created_at: Instant,
     transport: RwLock<Transport<R::Request>>,
@@ -179,6 +182,7 @@ impl ReplicaRank {
 
 /// The links of one service.
 pub(crate) struct LinkPool<R: Route> {
+    pub context: R::Context,
     node_id: NodeId,
     network: Network,
     service: Service,
@@ -190,7 +194,14 @@ impl<R: Route> LinkPool<R> {
     /// The links do their I/O on the current runtime.
     pub fn new(cluster: &ClusterView, service: Service) -> Self {
         let network = cluster.network.clone();
-        Self { node_id: cluster.node_id, network, service, runtime: Handle::current(), links: RwLock::default() }
+        Self {
+            context: R::Context::default(),
+            node_id: cluster.node_id,
+            network,
+            service,
+            runtime: Handle::current(),
+            links: RwLock::default(),
+        }
     }
 
     /// Returns the link to `node`, and dials if there is none or it has failed.
@@ -216,6 +227,7 @@ impl<R: Route> LinkPool<R> {
     fn dial_node(&self, node: &NodeDescriptor, has_failed: bool) -> Arc<Link<R>> {
         let link = Arc::new(Link {
             node: node.id,
+            context: self.context.clone(),
             incarnation: node.incarnation,
             created_at: Instant::now(),
             transport: RwLock::new(Transport::Connecting(Vec::new())),

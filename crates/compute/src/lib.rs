@@ -16,6 +16,7 @@ mod error_set;
 mod frontiers;
 mod history;
 mod hydration;
+mod idle;
 mod input_sinces;
 mod load;
 mod pipeline;

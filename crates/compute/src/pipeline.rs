@@ -15,6 +15,7 @@ use crate::error_set::ErrorSet;
 use crate::hydration::snapshot_budget::{ReceivedSnapshot, SnapshotBudget};
 use crate::hydration::snapshot_start::SnapshotStart;
 use crate::hydration::{PoolExecutor, SnapshotWriter, append_batch};
+use crate::idle::IdleView;
 use crate::load::{LoadMeter, RoutedKey, find_routed_key};
 use crate::view::View;
 use crate::worker::Worker;
@@ -136,6 +137,11 @@ impl Pipeline {
             handle_progress(advance.upper);
             None
         });
+    }
+
+    /// See [`UpdateStream::set_idle_reader`].
+    pub fn set_idle_reader(&mut self, reader: IdleView) {
+        self.input.get_stream().set_idle_reader(Arc::new(reader));
     }
 
     /// Returns the next time at which a temporal filter changes the output without any input.

@@ -32,6 +32,7 @@ use crate::backlog::BacklogTimer;
 use crate::history::{repair_damaged_files, restore_history};
 use crate::hydration::append_batch;
 use crate::hydration::snapshot_start::SnapshotStart;
+use crate::idle::IdleView;
 use crate::load::LoadMeter;
 use crate::pipeline::{Pipeline, PipelineError};
 use crate::skipping::Skipper;
@@ -361,6 +362,7 @@ impl View {
             pool::spawn_task(TaskControl::new_batched(Priority::Background), self.clone().report_completion());
         let mut is_promoted = false;
         self.promote_if_current(partition.get_store().get_upper(), &mut is_promoted);
+        pipeline.set_idle_reader(IdleView { view: self.clone(), partition: partition.clone() });
         let (view, idle_partition) = (self.clone(), partition.clone());
         let (mut idle_working_set, mut step_working_set) = (WorkingSet::default(), WorkingSet::default());
         pipeline.set_progress_handler(move |upper| {

@@ -9,6 +9,11 @@
 //! Flow control is by credit in bytes, per stream. A stream without credit costs its worker no memory:
 //! it is only a position in the changelog, which may be inside a timestamp. The client returns the credit of
 //! chunks once it has the memory for their whole timestamp.
+//!
+//! # Idle streams
+//!
+//! A worker adds a stream that has had no update for a while to an *idle set* of its connection. One message advances all
+//! members of a set, and names none of them. A stream leaves its set before the set passes the stream's next update.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -138,6 +143,31 @@ pub enum StreamResponse {
         group: StreamGroup,
         /// An estimate of the size of the timestamp's later updates.
         remaining_bytes: usize,
+    },
+    /// Adds a stream to an idle set. No other message names it until it leaves.
+    JoinIdleSet {
+        /// The stream, among those of the connection.
+        id: u64,
+        /// The set. It is a random number, and so unique among those of all workers.
+        set_id: u64,
+        /// The stream's previous frontier.
+        lower: Timestamp,
+        /// The frontier of all members. The stream has no update from `lower` to it.
+        upper: Timestamp,
+    },
+    /// Moves the frontier of all members of an idle set, without updates.
+    AdvanceIdleSet {
+        /// The set.
+        set_id: u64,
+        /// The new frontier.
+        upper: Timestamp,
+    },
+    /// Removes a stream from its idle set.
+    LeaveIdleSet {
+        /// The stream, among those of the connection.
+        id: u64,
+        /// Its frontier.
+        upper: Timestamp,
     },
 }
 

@@ -47,9 +47,10 @@ const DISABLED_FIXES: &[PlantedBug] = &[
 ];
 
 /// Bugs of flow control. The first two need the small chunks of a simulated cluster.
-const STREAM_BUGS: [PlantedBug; 3] = [
+const STREAM_BUGS: [PlantedBug; 4] = [
     PlantedBug { name: "lost-last-part", faults: &[(Kill, Ingest)] },
     PlantedBug { name: "lost-first-chunk", faults: &[(Kill, Ingest)] },
+    PlantedBug { name: "idle-stream-never-wakes", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "start-before-snapshot", faults: &[(Kill, ReplicatedCompute); 3] },
 ];
 

@@ -65,6 +65,7 @@ mod slot_table;
 mod table;
 mod undo_log;
 mod update_pairs;
+mod upper;
 mod version;
 mod version_page;
 

@@ -21,6 +21,7 @@ use crate::scan::Scan;
 use crate::selection::{Columns, Selection};
 use crate::table::Table;
 use crate::update_pairs::{PairedDiff, pair_diffs};
+use crate::upper::Upper;
 
 /// The most entries that are changed under one acquisition of the write lock.
 const WRITE_CHUNK_ENTRY_COUNT: usize = 64;
@@ -99,7 +100,7 @@ pub struct Partition {
     pub(crate) state: RwLock<State>,
     key_columns: Columns,
     as_of: Timestamp,
-    upper: AtomicU64,
+    upper: Upper,
     /// The timestamp of the latest write, or `as_of`. It changes only under the state's lock.
     written_timestamp: AtomicU64,
     /// The timestamps of running scans. One is added only under the state's lock.
@@ -125,7 +126,7 @@ impl Partition {
             state: RwLock::new(state),
             key_columns: key_columns[..].into(),
             as_of,
-            upper: AtomicU64::new(as_of),
+            upper: Upper::new(as_of),
             written_timestamp: AtomicU64::new(as_of),
             pins: Mutex::default(),
             compaction_lock: Mutex::default(),
@@ -158,7 +159,7 @@ impl Partition {
 
     /// Returns the first incomplete time.
     pub fn get_upper(&self) -> Timestamp {
-        self.upper.load(Ordering::Acquire)
+        self.upper.get_timestamp()
     }
 
     /// Returns whether the initial contents are complete.
@@ -310,7 +311,12 @@ impl Partition {
 
     /// Declares the times below `upper` complete. A lower value than the current one has no effect.
     pub fn advance_upper(&self, upper: Timestamp) {
-        self.upper.fetch_max(upper, Ordering::AcqRel);
+        self.upper.advance_to(upper);
+    }
+
+    /// Makes the upper follow `shared`, or with `None` stay where it is. The partition takes no write while it follows.
+    pub fn set_shared_upper(&self, shared: Option<Arc<AtomicU64>>) {
+        self.upper.set_shared(shared);
     }
 
     /// Extends the changelog back to `since`. `batches` must be, in timestamp order, all updates after

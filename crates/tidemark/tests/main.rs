@@ -14,6 +14,7 @@ mod faults_of_other_systems;
 mod fencing;
 mod frontend_memory;
 mod history;
+mod idle_views;
 mod isolation;
 mod lagging_reads;
 mod large_transactions;

@@ -2,6 +2,8 @@
 //!
 //! A partition that lags by the [health rule](crate::Pace) is an exception, which pacing ignores.
 
+mod shared_uppers;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_repr::{PartitionId, Timestamp};
@@ -25,6 +27,7 @@ struct PartitionState {
 #[derive(Debug, Default)]
 pub struct WorkerFrontiers {
     partitions: BTreeMap<PartitionId, PartitionState>,
+    shared: shared_uppers::SharedUppers,
     /// The number of healthy partitions at each upper.
     healthy_counts: BTreeMap<Timestamp, usize>,
     /// The partitions that may start after a held time.
@@ -90,6 +93,7 @@ impl WorkerFrontiers {
 
     /// Removes `partition`.
     pub fn remove_partition(&mut self, partition: PartitionId) {
+        self.leave_shared_upper(partition);
         if let Some(state) = self.partitions.remove(&partition) {
             state.uncount(&mut self.healthy_counts);
         }
@@ -111,6 +115,7 @@ impl WorkerFrontiers {
 
     /// Applies the health rule to every partition.
     pub fn classify_partitions(&mut self, pace: &Pace) {
+        self.review_shared_uppers(pace);
         // When no healthy partition keeps up, the worker lags as a whole, which its one upper tells.
         let is_worker_behind = self.healthy_counts.range(pace.expected + 1..).next().is_none();
         for state in self.partitions.values_mut() {
@@ -155,8 +160,9 @@ impl WorkerFrontiers {
             hydration_lag_ms: state.hydration_lag_ms,
             skip_interval_ms: state.skip_interval_ms,
         });
-        let is_hydrated =
-            |partition: &PartitionId| self.partitions.get(partition).is_some_and(|state| state.is_hydrated);
+        let is_hydrated = |partition: &PartitionId| {
+            self.shared.is_follower(partition) || self.partitions.get(partition).is_some_and(|state| state.is_hydrated)
+        };
         Some(FrontierReport {
             metadata_version: self.metadata_version,
             upper,

@@ -80,6 +80,7 @@ impl Drop for ResponseBatch {
 impl Route for Arc<ResponseBatch> {
     type Request = PeekRequest;
     type Response = PeekResponse;
+    type Context = ();
 
     fn dispatch_responses(link: &Link<Self>, responses: impl Iterator<Item = PeekResponse>) {
         for response in responses {

@@ -151,6 +151,7 @@ pub(super) struct PeekRoute {
 impl Route for PeekRoute {
     type Request = PeekRequest;
     type Response = PeekResponse;
+    type Context = ();
 
     fn dispatch_responses(link: &Link<Self>, responses: impl Iterator<Item = PeekResponse>) {
         for PeekResponse { id, outcomes } in responses {

@@ -9,14 +9,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::{Timestamp, UpdateBatch};
-use tidemark_runtime::Service;
 use tidemark_runtime::timing::{OPERATION_TIMEOUT, RETRY_INTERVAL};
+use tidemark_runtime::{Service, batch_writes};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::admission::{AdmissionRequests, Assignment, SnapshotAdmission};
 use super::chunk_budget::{ChunkBudget, ChunkReservation};
 use super::consumer::{CheckContext, Consumer, ConsumerState, MIN_STALL_CHECKS, WaitingReader};
+use super::idle::IdleReader;
 use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError};
 use crate::ClusterView;
@@ -49,7 +50,6 @@ struct ClientState {
     chunk_budget: Option<ChunkBudget>,
     admission_requests: AdmissionRequests,
     next_stream_id: AtomicU64,
-    consumers: Mutex<Vec<Weak<Consumer>>>,
 }
 
 impl ClientState {
@@ -78,14 +78,14 @@ impl ClientState {
 
 /// Reopens lost streams and counts stalls.
 async fn supervise_streams(client: Weak<ClientState>) {
-    let mut consumers = Vec::new();
+    let (mut consumers, mut checked_version) = (Vec::new(), 0);
     for check_number in 1u64.. {
         let Some(client) = client.upgrade() else { return };
-        client
-            .consumers
-            .lock()
-            .retain(|consumer| consumer.upgrade().map(|consumer| consumers.push(consumer)).is_some());
-        client.check_consumers(&consumers, check_number.is_multiple_of(REVIEW_PERIOD));
+        let (is_review, version) = (check_number.is_multiple_of(REVIEW_PERIOD), client.cluster.get_metadata().version);
+        let includes_all = std::mem::replace(&mut checked_version, version) != version || is_review;
+        let pace = client.cluster.get_pace();
+        client.links.context.lock().list_checked_consumers(&pace, includes_all, &mut consumers);
+        batch_writes(|| client.check_consumers(&consumers, is_review));
         consumers.clear();
         let stall_timeout = Duration::from_millis(client.cluster.get_pace().get_stall_timeout_ms());
         drop(client);
@@ -129,7 +129,6 @@ impl StreamClient {
             chunk_budget,
             admission_requests: AdmissionRequests::default(),
             next_stream_id: AtomicU64::new(0),
-            consumers: Mutex::default(),
         });
         tidemark_runtime::spawn(supervise_streams(Arc::downgrade(&state)));
         Self(state, options.max_message_bytes)
@@ -196,6 +195,16 @@ impl StreamClient {
         None
     }
 
+    /// Keeps the readers that sleep from passing `limit`, which must not decrease. If `version` differs from that of the last
+    /// call, it first wakes those for which [`IdleReader::may_sleep`] is false.
+    pub fn set_idle_limit(&self, limit: Timestamp, version: u64) {
+        batch_writes(|| {
+            let consumers = self.0.links.context.lock().review_readers(version);
+            consumers.iter().filter_map(|consumer| consumer.lock().wake_reader()).for_each(Waker::wake);
+            self.0.links.context.lock().set_limit(limit);
+        });
+    }
+
     /// Returns the replicas on which a stream would open `sources` now.
     fn assign_sources(&self, sources: &[StreamSource]) -> Assignment {
         let (routing, published) = (self.0.load_routing(), self.0.cluster.get_published_timestamp());
@@ -213,9 +222,12 @@ impl StreamClient {
     fn open_consumer(&self, mut state: ConsumerState) -> UpdateStream {
         state.chunk_reservation.budget = self.0.chunk_budget.clone();
         state.max_message_bytes = self.1;
+        state.registry = self.0.links.context.clone();
         let consumer = Arc::new(Mutex::new(state));
+        let mut state = consumer.lock();
+        state.id = self.0.links.context.lock().add_consumer(Arc::downgrade(&consumer));
+        drop(state);
         self.0.check_consumers(std::slice::from_ref(&consumer), false);
-        self.0.consumers.lock().push(Arc::downgrade(&consumer));
         UpdateStream { consumer, _client: self.0.clone() }
     }
 }
@@ -244,6 +256,12 @@ impl UpdateStream {
     /// runs on a network thread while the stream is locked, and must not use the stream.
     pub fn set_inline_handler(&mut self, handler: impl FnMut(StreamAdvance) -> Option<StreamAdvance> + Send + 'static) {
         self.consumer.lock().inline_handler = Some(Box::new(handler));
+    }
+
+    /// Lets a pending [`UpdateStream::recv_unhandled`] without a limit sleep while all sources are idle. The upper then
+    /// advances through `reader` instead of the inline handler, at a cost that all sleeping readers of those sources share.
+    pub fn set_idle_reader(&mut self, reader: Arc<dyn IdleReader>) {
+        self.consumer.lock().idle_reader = Some(reader);
     }
 
     /// Like [`UpdateStream::recv`], but each advance that arrives during the wait and ends at or before
@@ -277,7 +295,7 @@ impl Drop for UpdateStream {
         let mut state = self.consumer.lock();
         state.close_sources();
         // A network thread may still reference the consumer.
-        state.inline_handler = None;
+        (state.inline_handler, state.idle_reader) = (None, None);
         state.snapshot_budget = None;
         state.chunk_reservation = ChunkReservation::default();
     }

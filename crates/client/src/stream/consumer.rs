@@ -1,5 +1,7 @@
 //! The client-side state of one [`UpdateStream`](super::UpdateStream): buffers, credit and failover.
 
+mod sleep;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Waker;
@@ -16,6 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::chunk_budget::ChunkReservation;
 use super::generations::InputResolver;
+use super::idle::{ConsumerRegistry, IdleReader, Membership};
 use super::merger::Merger;
 use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError, StreamOptions};
@@ -52,6 +55,9 @@ pub(super) enum SourceEvent<'a> {
     Advance { batches: &'a [UpdateBatch], lower: Timestamp, upper: Timestamp },
     Refused(&'a Refusal),
     Chunk { batches: &'a [UpdateBatch], remaining_bytes: usize },
+    JoinIdleSet { set_id: u64, lower: Timestamp, upper: Timestamp },
+    AdvanceIdleSet { upper: Timestamp },
+    LeaveIdleSet { upper: Timestamp },
 }
 
 /// A source's stream on one replica. Dropping it closes that stream.
@@ -68,6 +74,7 @@ struct Attempt {
     silent_check_count: u32,
     /// The link's response count at the previous check.
     link_response_count: u64,
+    membership: Option<Membership>,
 }
 
 impl Drop for Attempt {
@@ -129,6 +136,12 @@ pub(super) struct ConsumerState {
     pub inline_handler: Option<InlineHandler>,
     /// Left by the handler to the reader, or received from replaced sources. It precedes the advances of `merger`.
     declined_advance: Option<StreamAdvance>,
+    pub registry: Arc<Mutex<ConsumerRegistry>>,
+    /// The consumer's key in `registry`.
+    pub id: u64,
+    pub idle_reader: Option<Arc<dyn IdleReader>>,
+    /// Present while the reader sleeps. The frontiers of `merger` then lag.
+    shared_upper_id: Option<u64>,
 }
 
 pub(super) type Consumer = Mutex<ConsumerState>;
@@ -155,11 +168,16 @@ impl ConsumerState {
             waiting_reader: None,
             inline_handler: None,
             declined_advance: None,
+            registry: Arc::default(),
+            id: 0,
+            idle_reader: None,
+            shared_upper_id: None,
         }
     }
 
     /// Updates that were complete before a failure are returned before it.
     pub fn take_advance(&mut self) -> Result<Option<StreamAdvance>, StreamError> {
+        self.end_sleep();
         self.waiting_reader = None;
         let advance = self.declined_advance.take().or_else(|| self.take_merged_advance());
         self.release_backlog_memory();
@@ -224,6 +242,7 @@ impl ConsumerState {
     }
 
     pub fn close_sources(&mut self) {
+        self.end_sleep();
         self.sources.iter_mut().for_each(|source| source.attempt = None);
         self.is_closed = true;
     }
@@ -242,6 +261,10 @@ impl ConsumerState {
         let partitions = self.sources.iter().map(|source| source.description.partition);
         if partitions.eq(sources.iter().map(|(source, _)| source.partition)) {
             return;
+        } else if self.shared_upper_id.is_some() {
+            self.end_sleep();
+            self.resolver.forget_result();
+            return self.resolve_sources(routing);
         }
         let received = received_upper.and_then(|_| self.take_merged_advance());
         if let Some(StreamAdvance { updates, upper }) = received {
@@ -270,7 +293,8 @@ impl ConsumerState {
 
     /// Offers the next advance to the handler, if the reader waits. Returns the waker if the reader has work.
     fn notify_reader(&mut self) -> Option<Waker> {
-        let max_handled_upper = self.waiting_reader.as_ref()?.max_handled_upper;
+        let max_handled_upper =
+            self.waiting_reader.as_ref().filter(|_| self.shared_upper_id.is_none())?.max_handled_upper;
         if self.inline_handler.is_some()
             && let Some(advance) = self.take_merged_advance()
         {
@@ -311,6 +335,7 @@ impl ConsumerState {
     /// Applies `event` of the stream `id` to the source at `index`. Returns the waker to wake once the
     /// consumer is unlocked.
     pub fn apply_event(&mut self, index: usize, id: u64, event: SourceEvent<'_>) -> Option<Waker> {
+        self.end_sleep();
         let result = self.record_event(index, id, event);
         if let Err(error) = result {
             self.failure = Some(error);
@@ -331,6 +356,23 @@ impl ConsumerState {
                     && self.admit_batches(index, batches)?
                 {
                     self.merger.push_advance(index, batches, lower, upper).map_err(StreamError::Failed)?;
+                }
+            }
+            SourceEvent::JoinIdleSet { set_id, lower, upper } => {
+                if self.accept_message(index, id, 0, true)
+                    && let Some(attempt) = &mut self.sources[index].attempt
+                {
+                    self.merger.check_frontier(index, lower).map_err(StreamError::Failed)?;
+                    self.merger.raise_frontier(index, upper);
+                    attempt.membership = Some(Membership::new(&self.registry, set_id, id, upper));
+                }
+            }
+            SourceEvent::AdvanceIdleSet { upper } | SourceEvent::LeaveIdleSet { upper } => {
+                if self.accept_message(index, id, 0, true)
+                    && let Some(attempt) = &mut self.sources[index].attempt
+                {
+                    self.merger.raise_frontier(index, upper);
+                    attempt.membership.take_if(|_| matches!(event, SourceEvent::LeaveIdleSet { .. }));
                 }
             }
             SourceEvent::Refused(refusal) => self.record_refusal(index, id, refusal.clone()),
@@ -425,6 +467,7 @@ impl ConsumerState {
     }
 
     pub fn record_refusal(&mut self, index: usize, id: u64, refusal: Refusal) {
+        self.end_sleep();
         if let Some(source) = self.sources.get_mut(index)
             && let Some(attempt) = source.attempt.take_if(|attempt| attempt.id == id)
         {
@@ -441,13 +484,19 @@ impl ConsumerState {
         if self.is_closed {
             return None;
         }
+        self.refresh_frontiers();
         self.resolve_sources(&context.routing);
+        if !self.resolver.is_final() {
+            self.end_sleep();
+        }
         self.promote_if_current(&context.routing);
         self.reserve_chunks();
+        self.try_sleep();
         // No source is behind the delivered upper, so none is stalled.
         if !self.may_lack_attempt
             && !context.is_review
             && self.merger.get_delivered_upper() > context.routing.pace.latest
+            && !self.merger.has_advance()
         {
             return None;
         }
@@ -578,6 +627,7 @@ impl ConsumerState {
             has_responded: false,
             silent_check_count: 0,
             link_response_count: 0,
+            membership: None,
         });
         if !is_open {
             self.record_refusal(index, id, Refusal::Unavailable);

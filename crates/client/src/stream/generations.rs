@@ -25,6 +25,16 @@ impl InputResolver {
         self.settled_version == Some(metadata.version)
     }
 
+    /// Returns whether the last result of [`Self::resolve_inputs`] holds until the metadata changes.
+    pub fn is_final(&self) -> bool {
+        self.settled_version.is_some()
+    }
+
+    /// Makes [`Self::is_settled`] false, for a caller that has not used the last result.
+    pub fn forget_result(&mut self) {
+        self.settled_version = None;
+    }
+
     /// Resolves the input at `input_index` to the generation that starts at `valid_from` also for earlier times. Returns
     /// false if the input names one generation.
     pub fn skip_generations(&mut self, input_index: usize, valid_from: Timestamp) -> bool {

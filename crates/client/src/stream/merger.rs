@@ -189,6 +189,31 @@ impl Merger {
         Ok(())
     }
 
+    /// Fails unless `source` is at `lower`, and has nothing of that time.
+    pub fn check_frontier(&self, source: usize, lower: Timestamp) -> SqlResult<()> {
+        let source = &self.sources[source];
+        if lower != source.frontier || lower == self.start.get_since() || source.chunk_bytes > 0 {
+            return Err(report_violation(source.frontier, format!("an idle set from {lower}")));
+        }
+        Ok(())
+    }
+
+    /// Records that `source` has no further update below `upper`.
+    pub fn raise_frontier(&mut self, source: usize, upper: Timestamp) {
+        let frontier = &mut self.sources[source].frontier;
+        if *frontier < upper {
+            self.blocking_count -= usize::from(std::mem::replace(frontier, upper) == self.delivered_upper);
+        }
+    }
+
+    /// Counts the times below `upper` as delivered. No source may have an update below it.
+    pub fn skip_to(&mut self, upper: Timestamp) {
+        let received_upper = self.find_received_upper().unwrap_or(upper);
+        assert!(self.backlog_bytes == 0 && (self.delivered_upper..=received_upper).contains(&upper));
+        self.delivered_upper = upper;
+        self.blocking_count = self.sources.iter().filter(|source| source.frontier == upper).count();
+    }
+
     /// Returns the least frontier, or `None` without sources.
     pub fn find_received_upper(&self) -> Option<Timestamp> {
         self.sources.iter().map(|source| source.frontier).min()

@@ -5,6 +5,7 @@ mod chunk_budget;
 mod client;
 mod consumer;
 mod generations;
+mod idle;
 mod merger;
 mod route;
 
@@ -13,6 +14,7 @@ use tidemark_repr::{CollectionId, SqlError, SqlState, Timestamp, UpdateBatch};
 
 pub use admission::SnapshotAdmission;
 pub use client::{StreamClient, StreamOptions, UpdateStream};
+pub use idle::IdleReader;
 
 use crate::cluster::{build_compacted_error, build_dropped_error};
 

@@ -1,18 +1,20 @@
 //! Delivery of a connection's messages to the consumers that they name.
 //!
-//! One cut moves every stream of a connection, and no consumer has been in the processor's cache since
+//! One cut moves many streams of a connection, and no consumer has been in the processor's cache since
 //! the previous cut. The messages of one read are therefore delivered together, and each level of
 //! the consumers' state is prefetched for a group of streams before the next one is read.
 
 use std::sync::Arc;
 use std::task::Waker;
 
+use parking_lot::Mutex;
 use tidemark_protocol::replica::Refusal;
 use tidemark_protocol::stream::{StreamRequest, StreamResponse};
 use tidemark_repr::prefetch_value;
 use tidemark_runtime::batch_writes;
 
 use super::consumer::{Consumer, SourceEvent};
+use super::idle::ConsumerRegistry;
 use crate::link::{Link, Route};
 
 /// The number of streams whose cache misses overlap.
@@ -37,6 +39,11 @@ fn list_events(responses: &[StreamResponse]) -> Vec<(u64, SourceEvent<'_>)> {
                     events.extend(group.ids.iter().map(|id| (*id, event)));
                 }
             }
+            &StreamResponse::JoinIdleSet { id, set_id, lower, upper } => {
+                events.push((id, SourceEvent::JoinIdleSet { set_id, lower, upper }))
+            }
+            &StreamResponse::LeaveIdleSet { id, upper } => events.push((id, SourceEvent::LeaveIdleSet { upper })),
+            StreamResponse::AdvanceIdleSet { .. } => {}
             StreamResponse::Refused { id, refusal } => events.push((*id, SourceEvent::Refused(refusal))),
             StreamResponse::Chunk { group, remaining_bytes } => {
                 let event = SourceEvent::Chunk { batches: &group.batches, remaining_bytes: *remaining_bytes };
@@ -66,16 +73,38 @@ impl StreamRoute {
         // Woken one by one, a thread that runs the readers could go back to sleep between two of them.
         wakers.into_iter().for_each(Waker::wake);
     }
+
+    /// Applies the advances of idle sets among `responses`, after all the others. That is safe, because a stream that has
+    /// joined a set after an advance is already past it.
+    fn advance_idle_sets(link: &Link<Self>, responses: &[StreamResponse]) {
+        let mut events = Vec::new();
+        for response in responses {
+            let &StreamResponse::AdvanceIdleSet { set_id, upper } = response else { continue };
+            // A closed link may have discarded a message that takes a stream out of the set.
+            if link.routes.lock().is_none() {
+                return;
+            }
+            let mut registry = link.context.lock();
+            events.extend(registry.advance_set(set_id, upper).map(|id| (id, SourceEvent::AdvanceIdleSet { upper })));
+        }
+        if !events.is_empty() {
+            Self::deliver_events(link, &events);
+        }
+    }
 }
 
 impl Route for StreamRoute {
     type Request = StreamRequest;
     type Response = StreamResponse;
+    type Context = Arc<Mutex<ConsumerRegistry>>;
 
     fn dispatch_responses(link: &Link<Self>, responses: impl Iterator<Item = StreamResponse>) {
         let responses: Vec<_> = responses.collect();
         // Progress handlers send to the next views.
-        batch_writes(|| Self::deliver_events(link, &list_events(&responses)));
+        batch_writes(|| {
+            Self::deliver_events(link, &list_events(&responses));
+            Self::advance_idle_sets(link, &responses);
+        });
     }
 
     fn report_disconnect(self, id: u64) {

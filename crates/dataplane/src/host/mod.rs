@@ -5,6 +5,7 @@ mod eviction;
 mod maintenance;
 mod replica;
 mod restoration;
+mod shared_upper;
 mod skip_requests;
 mod snapshot_requests;
 mod unregistered;
@@ -88,6 +89,7 @@ pub(crate) struct HostState {
     pub config: HostConfig,
     pub replicas: ArcSwap<HashMap<PartitionId, Arc<Replica>>>,
     unregistered_stores: Mutex<unregistered::UnregisteredStores>,
+    shared_uppers: Mutex<HashMap<u64, Arc<shared_upper::SharedUpper>>>,
     /// Admits the scans of large snapshots.
     pub snapshot_admissions: AdmissionQueue,
     /// Admits the builds that choose their timestamp afterwards. Their scans then pass `snapshot_admissions` like others.
@@ -184,6 +186,7 @@ impl PartitionHost {
             cluster,
             replicas: ArcSwap::default(),
             unregistered_stores: Mutex::default(),
+            shared_uppers: Mutex::default(),
             snapshot_admissions: AdmissionQueue::new(config.scan_threads),
             build_admissions: AdmissionQueue::new(config.scan_threads),
             parking_slots: Arc::new(Semaphore::new(config.max_parked_peeks.min(Semaphore::MAX_PERMITS))),

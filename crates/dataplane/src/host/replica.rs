@@ -14,6 +14,7 @@ use tidemark_timeline::{Compaction, Hold, HoldKind, Retention};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::shared_upper::SharedUpper;
 use super::skip_requests::SkipRequests;
 use super::snapshot_requests::SnapshotRequests;
 use crate::history::HistoryDirectory;
@@ -46,6 +47,24 @@ struct Waiters {
     /// Streams that have received everything below the current upper.
     joining_streams: Vec<StreamCursor>,
     is_retired: bool,
+    /// The upper that the replica follows while it is idle.
+    shared_upper: Option<Arc<SharedUpper>>,
+}
+
+impl Waiters {
+    fn complete_timestamps(&mut self, upper: Timestamp) {
+        while let Some(completed) = self.timestamps.first_entry().filter(|entry| *entry.key() < upper) {
+            completed.remove();
+        }
+    }
+
+    /// Makes the shared upper of `replica` wake the waiters, and wakes those that it has passed meanwhile.
+    fn await_shared_upper(&mut self, replica: &Arc<Replica>) {
+        if let Some(shared) = self.shared_upper.as_ref().filter(|_| !self.timestamps.is_empty()) {
+            shared.add_awaited_replica(replica);
+            self.complete_timestamps(replica.store.get_upper());
+        }
+    }
 }
 
 pub(crate) struct Replica {
@@ -71,6 +90,8 @@ pub(crate) struct Replica {
     fanout: Mutex<Fanout>,
     /// The upper below which the fan-out has read the changelog.
     streamed_upper: AtomicU64,
+    /// Set when a stream ends. No advance would notice that of an idle one.
+    has_closed_streams: AtomicBool,
     stream_holds: Mutex<Vec<Weak<HoldState>>>,
 }
 
@@ -94,6 +115,7 @@ impl Replica {
             has_key_index: AtomicBool::new(false),
             waiters: Mutex::default(),
             fanout: Mutex::default(),
+            has_closed_streams: AtomicBool::new(false),
             stream_holds: Mutex::default(),
         }
     }
@@ -106,14 +128,35 @@ impl Replica {
             return;
         }
         self.store.advance_upper(upper);
-        while let Some(completed) = waiters.timestamps.first_entry().filter(|entry| *entry.key() < upper) {
-            completed.remove();
-        }
+        assert!(waiters.shared_upper.is_none(), "a replica that follows a shared upper advances to {upper}");
+        waiters.complete_timestamps(upper);
         let joining_streams = std::mem::take(&mut waiters.joining_streams);
         drop(waiters);
         fanout.add_streams(joining_streams);
         fanout.send_changes(&self.store, lower, upper, chunk_bytes);
         self.streamed_upper.store(upper, Ordering::Release);
+    }
+
+    /// Makes the store and the streams that are up to date follow `shared`, or with `None` stop following.
+    pub(super) fn set_shared_upper(&self, shared: Option<Arc<SharedUpper>>) {
+        let mut fanout = self.fanout.lock();
+        let mut waiters = self.waiters.lock();
+        self.store.set_shared_upper(shared.as_ref().map(|shared| shared.upper.clone()));
+        for cursor in fanout.take_over_streams().chain(&mut waiters.joining_streams) {
+            match &shared {
+                Some(shared) => shared.add_stream(cursor),
+                None => cursor.leave_idle_set(),
+            }
+        }
+        self.streamed_upper.store(self.store.get_upper(), Ordering::Release);
+        waiters.shared_upper = shared;
+    }
+
+    /// Wakes the waiters of the times that the shared upper has passed.
+    pub(super) fn wake_waiters(self: &Arc<Self>) {
+        let mut waiters = self.waiters.lock();
+        waiters.complete_timestamps(self.store.get_upper());
+        waiters.await_shared_upper(self);
     }
 
     pub fn list_working_set(&self, working_set: &mut WorkingSet) {
@@ -133,7 +176,7 @@ impl Replica {
     }
 
     /// Waits until `timestamp < upper`. Only the waiters of completed timestamps are woken.
-    pub async fn wait_until_complete(&self, timestamp: Timestamp) -> Result<(), Refusal> {
+    pub async fn wait_until_complete(self: &Arc<Self>, timestamp: Timestamp) -> Result<(), Refusal> {
         loop {
             let mut completion = {
                 let mut waiters = self.waiters.lock();
@@ -142,7 +185,9 @@ impl Replica {
                 } else if waiters.is_retired {
                     return Err(Refusal::Unavailable);
                 }
-                waiters.timestamps.entry(timestamp).or_default().subscribe()
+                let completion = waiters.timestamps.entry(timestamp).or_default().subscribe();
+                waiters.await_shared_upper(self);
+                completion
             };
             completion.changed().await.ok();
         }
@@ -150,16 +195,18 @@ impl Replica {
 
     /// Hands `stream` to the fan-out if it has received exactly the times below the upper. Otherwise
     /// the stream is dropped, which tells its task to continue.
-    pub fn attach_stream(&self, stream: StreamCursor) {
+    pub fn attach_stream(&self, mut stream: StreamCursor) {
         let mut waiters = self.waiters.lock();
         if !waiters.is_retired && stream.get_frontier() == self.store.get_upper() {
+            waiters.shared_upper.iter().for_each(|shared| shared.add_stream(&mut stream));
             waiters.joining_streams.push(stream);
         }
     }
 
-    /// Returns the fan-out, unless the replica is retired. The upper does not advance while it is locked.
+    /// Returns the fan-out, unless the replica is retired or idle. The upper does not advance while it is locked.
     pub fn lock_fanout(&self) -> Option<MutexGuard<'_, Fanout>> {
-        Some(self.fanout.lock()).filter(|_| !self.waiters.lock().is_retired)
+        let (fanout, waiters) = (self.fanout.lock(), self.waiters.lock());
+        (!waiters.is_retired && waiters.shared_upper.is_none()).then_some(fanout)
     }
 
     pub fn create_stream_hold(&self, since: Timestamp) -> StreamHold {
@@ -180,7 +227,8 @@ impl Replica {
     /// Returns what the store should keep under the holds of `compaction` and of the streams.
     pub fn build_retention(&self, compaction: &Compaction) -> Retention {
         let mut retention = Retention::from_holds(compaction.list_holds(self.id).chain(self.find_stream_hold()));
-        let last_streamed = self.streamed_upper.load(Ordering::Acquire).saturating_sub(1);
+        let idle_upper = self.waiters.lock().shared_upper.as_ref().map(|_| self.store.get_upper());
+        let last_streamed = idle_upper.unwrap_or(self.streamed_upper.load(Ordering::Acquire)).saturating_sub(1);
         retention.since = retention.since.max(self.get_evicted_since()).min(last_streamed);
         retention
     }
@@ -205,8 +253,15 @@ impl Replica {
         self.evicted_since.fetch_max(since, Ordering::AcqRel);
     }
 
+    pub fn mark_stream_closed(&self) {
+        self.has_closed_streams.store(true, Ordering::Release);
+    }
+
     /// Forgets the timestamps and streams whose waiters were all cancelled.
     pub fn remove_cancelled_waiters(&self) {
+        if self.has_closed_streams.swap(false, Ordering::AcqRel) {
+            self.fanout.lock().remove_closed_streams();
+        }
         let mut waiters = self.waiters.lock();
         waiters.timestamps.retain(|_, completion| completion.receiver_count() > 0);
         waiters.joining_streams.retain(|stream| !stream.is_closed());

@@ -14,6 +14,7 @@ use tidemark_runtime::Sender;
 use tidemark_runtime::pool::Priority;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
+use super::idle_sets::IdleSet;
 use super::parts::Position;
 use crate::host::StreamHold;
 
@@ -72,6 +73,10 @@ pub(crate) struct StreamCursor {
     pub(super) is_out_of_credit: bool,
     /// Whether its last pass covered every time that was complete when the pass began.
     pub(super) is_nearly_current: bool,
+    /// The advances of the fan-out since the last one with an update.
+    pub(super) empty_advance_count: u32,
+    /// While it is present, it has the frontier instead of `progress`.
+    pub(super) idle_set: Option<Arc<IdleSet>>,
     pub(super) hold: StreamHold,
     reply: Option<oneshot::Sender<Result<Progress, Refusal>>>,
 }
@@ -93,6 +98,8 @@ impl StreamCursor {
                 progress,
                 is_out_of_credit: false,
                 is_nearly_current: false,
+                empty_advance_count: 0,
+                idle_set: None,
                 hold,
                 reply,
             },
@@ -116,6 +123,7 @@ impl StreamCursor {
 
 impl Drop for StreamCursor {
     fn drop(&mut self) {
+        self.leave_idle_set();
         self.reply.take().map(|reply| reply.send(Ok(self.progress)));
     }
 }

@@ -102,6 +102,7 @@ async fn serve_stream(
     start: StreamStart,
 ) -> Result<Infallible, Refusal> {
     let replica = host.wait_for_replica(partition).await?;
+    let _closed_mark = scopeguard::guard(replica.clone(), |replica| replica.mark_stream_closed());
     let mut task =
         StreamTask { host, stream: stream.clone(), hold: replica.create_stream_hold(start.get_since()), replica };
     // Fails at once if the changes after the start are gone, unless a view may need only the snapshot for a transaction.

@@ -80,9 +80,19 @@ struct Output {
     max_row_bytes: usize,
     /// What is left of the quota of the current batch.
     remaining_work: Option<Work>,
+    /// Whether the limits are those of the current batch.
+    is_started: bool,
 }
 
 impl Output {
+    /// Sets the `limits` on size and work, and returns true, unless the current batch has done so.
+    fn start_batch(&mut self, limits: (usize, Option<Work>)) -> bool {
+        if !self.is_started {
+            (self.max_row_bytes, self.remaining_work) = limits;
+        }
+        !std::mem::replace(&mut self.is_started, true)
+    }
+
     #[inline]
     fn has_exceeded_limit(&self) -> bool {
         self.rows.get_byte_size() >= self.max_row_bytes || self.remaining_work == Some(0)
@@ -131,6 +141,8 @@ pub(super) struct BatchTransformer {
     located_column_count: usize,
     /// The positions of the outputs whose selection is not empty.
     selected_outputs: Vec<u32>,
+    /// The positions of the outputs that the current batch has reached. It costs the others nothing.
+    started_outputs: Vec<usize>,
     key: KeyPacker,
 }
 
@@ -144,6 +156,7 @@ impl BatchTransformer {
             errors: Vec::new(),
             max_row_bytes: 0,
             remaining_work: None,
+            is_started: false,
         };
         let outputs: Vec<Output> = filters.into_iter().map(create_output).collect();
         let hashed_columns = index.ranges.iter().flat_map(|range_index| &range_index.columns);
@@ -164,12 +177,15 @@ impl BatchTransformer {
         if self.outputs.is_empty() {
             return;
         }
-        for output in &mut self.outputs {
-            (output.max_row_bytes, output.remaining_work) =
-                (MAX_EXPANSION_BYTES + 2 * input.rows.get_byte_size(), quota);
+        let limits = (MAX_EXPANSION_BYTES + 2 * input.rows.get_byte_size(), quota);
+        self.push_rows(&input.rows, limits);
+        // Every output has the errors of the input.
+        for (position, output) in self.outputs.iter_mut().enumerate().take_while(|_| !input.errors.is_empty()) {
+            self.started_outputs.extend(output.start_batch(limits).then_some(position));
         }
-        self.push_rows(&input.rows);
-        for (position, output) in self.outputs.iter_mut().enumerate() {
+        for position in self.started_outputs.drain(..) {
+            let output = &mut self.outputs[position];
+            output.is_started = false;
             output.errors.extend_from_slice(&input.errors);
             let mut errors = std::mem::take(&mut output.errors);
             if output.has_exceeded_limit() {
@@ -182,8 +198,8 @@ impl BatchTransformer {
         }
     }
 
-    fn push_rows(&mut self, rows: &RowBatch) {
-        let Self { index, outputs, located_column_count, selected_outputs, key } = self;
+    fn push_rows(&mut self, rows: &RowBatch, limits: (usize, Option<Work>)) {
+        let Self { index, outputs, located_column_count, selected_outputs, started_outputs, key } = self;
         let mut chunk = LocatedRows::new(rows, *located_column_count);
         while let Some(row_indexes) = chunk.load_chunk() {
             let mut select_row = |row_index, filters: &[u32]| {
@@ -211,6 +227,7 @@ impl BatchTransformer {
                 outputs[filter as usize].selection.extend(row_indexes.clone());
             }
             for filter in selected_outputs.drain(..).chain(index.unindexed.iter().copied()) {
+                started_outputs.extend(outputs[filter as usize].start_batch(limits).then_some(filter as usize));
                 outputs[filter as usize].push_selection(&chunk);
             }
         }

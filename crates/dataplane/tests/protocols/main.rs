@@ -3,6 +3,7 @@
 mod admissions;
 mod archives;
 mod fixture;
+mod idle_streams;
 mod lanes;
 mod peeks;
 mod refusals;

@@ -463,7 +463,7 @@ async fn streams_that_stop_inside_a_timestamp_are_exact_on_the_same_or_another_r
     assert_exact(switched).await;
 }
 
-/// Each stream has another frontier than the upper whenever a pass ends. Only the fan-out sends single timestamps.
+/// Each stream has another frontier than the upper whenever a pass ends. It gets no row, and only the fan-out makes it idle.
 #[tokio::test]
 async fn streams_join_the_fanout_although_each_pass_takes_longer_than_a_tick() {
     const STREAM_COUNT: usize = 3000;
@@ -479,13 +479,13 @@ async fn streams_join_the_fanout_although_each_pass_takes_longer_than_a_tick() {
         (AS_OF + 2..).take_while(is_running).for_each(|timestamp| rewrite_rows(&hosted, timestamp, 1));
     });
     let wait_for_fanout = async {
-        let mut consecutive_count = 0;
-        while consecutive_count < 20 {
-            let Ok(StreamResponse::Advance { lower, upper, groups }) = receiver.receive().await else {
-                panic!("a stream has ended");
-            };
-            let has_all_streams = groups.iter().map(|group| group.ids.len()).sum::<usize>() == STREAM_COUNT;
-            consecutive_count = if has_all_streams && upper == lower + 1 { consecutive_count + 1 } else { 0 };
+        let mut idle_count = 0;
+        while idle_count < STREAM_COUNT {
+            match receiver.receive().await.unwrap() {
+                StreamResponse::JoinIdleSet { .. } => idle_count += 1,
+                StreamResponse::Advance { .. } | StreamResponse::AdvanceIdleSet { .. } => {}
+                _ => panic!("a stream has ended or left the fan-out"),
+            }
         }
     };
     run_with_timeout(wait_for_fanout).await;

@@ -111,6 +111,9 @@ fn stream_messages_keep_their_bytes() {
         StreamResponse::Advance { lower: 4, upper: 7, groups: smallvec![build_group()] },
         StreamResponse::Refused { id: 1, refusal: Refusal::Unavailable },
         StreamResponse::Chunk { group: build_group(), remaining_bytes: 3 },
+        StreamResponse::JoinIdleSet { id: 1, set_id: 2, lower: 4, upper: 7 },
+        StreamResponse::AdvanceIdleSet { set_id: 2, upper: 7 },
+        StreamResponse::LeaveIdleSet { id: 1, upper: 7 },
     ];
     let mut encodings = Encodings::default();
     encodings.add_messages("StreamRequest", opens.into_iter().chain(requests));
