@@ -47,7 +47,25 @@ The other writer's maximum misses the target of 250 ms. Probably pacing still ma
 
 ## Limits
 
-- The simulator reports no CPU time, so only unit tests cover the rule for views that have become expensive.
 - A new leader has no healthy costs or rates, so it can throttle for views that were already expensive.
 - Two tables that overload the same views are limited independently, and nothing makes their shares equal.
-- A change of leader under a five- to tenfold overload ended the throttling for the remaining 75 s of a test: each step of the views then outlasted the stall timeout.
+
+## Latency is not a backlog
+
+On 39 machines, a step to 1.5 M changes/s admitted 819,000, and 470,000 in a second run, while the compute machines used 3 to 4 of 8 cores. Limits lasted for
+a minute with 5,000 to 10,000 rows of backlog, and named 42 to 80 views. The throttle took every delay above five cuts for a queue, although the
+network alone caused that much. It then measured the rate that it had admitted itself, and took 80 % of that. The rule for constant delays did not apply, because the delay
+dipped below the target now and then. The lower rate also made the views too cheap to split, so the state was stable.
+
+Workers now report the share of the time in which a view has input to process, including its wait for a core. CPU time would miss a host that steals cores.
+The model has 1.5 times the capacity, a latency of 30 to 150 ms, and up to 250 ms of jitter.
+
+| Rule | Admitted share of the capacity |
+|---|---|
+| Delay alone | 0.18 to 0.32 in 12 seeds |
+| A delay counts only above a momentary utilization of 70 % | 0.60 in the first seed. Input that arrives in bursts saturates a view for moments at any rate |
+| It counts above a mean of 85 % over one second, and the limit rises fast below 65 % | 0.80 to 0.85, with one seed just below 0.8 |
+| Chosen: the same with a fast rise below 75 % | At least 0.8 in all 12 |
+
+An idle view still counts beyond 600 ms, because a saturated source shows only in that way. With the idle views gone from the causes, ten saturated joins among 150 views
+would have been outliers, so four causes now always suffice. A saturated view with half a core of cost is overloaded, and its split does not wait for a limit to lower that cost.

@@ -19,6 +19,9 @@ const HOT_SHARE_DIVISOR: u64 = 5;
 /// A key with fewer samples may have that share by chance.
 const MIN_HOT_SAMPLE_COUNT: u64 = 16;
 
+/// A lower utilization is reported as none.
+const MIN_REPORTED_PERCENT: u8 = 40;
+
 /// A route, and the columns that have its key in the rows of one source.
 pub(crate) type RoutedKey = (RouteId, Vec<usize>);
 
@@ -43,6 +46,9 @@ pub(crate) struct LoadMeter {
     key_counts: BTreeMap<(RouteId, u16), u64>,
     recent_change_count: u64,
     packer: KeyPacker,
+    /// The busy time at the last sample of the utilization, and the moving average of that.
+    busy_time: Duration,
+    utilization: f64,
 }
 
 impl LoadMeter {
@@ -106,6 +112,14 @@ impl LoadMeter {
             exceeds_total_limit: self.exceeds_total_limit,
             statistics: ViewStatistics { cpu_us: cpu_time.as_micros() as u64, ..self.statistics.clone() },
         }
+    }
+
+    /// Returns the recent percentage of the time in which the partition had input to process, unless that is low. Its total
+    /// `busy_time` was last sampled `elapsed` ago.
+    pub fn sample_utilization(&mut self, busy_time: Duration, elapsed: Duration) -> Option<u8> {
+        let added = busy_time.saturating_sub(std::mem::replace(&mut self.busy_time, busy_time));
+        self.utilization = self.utilization.midpoint(added.div_duration_f64(elapsed).min(1.0));
+        Some((100.0 * self.utilization) as u8).filter(|percent| *percent >= MIN_REPORTED_PERCENT)
     }
 
     fn take_hot_keys(&mut self) -> Vec<(RouteId, u16)> {

@@ -512,6 +512,11 @@ impl View {
         })
     }
 
+    /// See [`LoadMeter::sample_utilization`].
+    pub fn sample_utilization(&self, elapsed: Duration) -> Option<u8> {
+        self.meter.lock().sample_utilization(self.task_control.get_busy_time(), elapsed)
+    }
+
     /// Ends an interval of the measurements. `status` is that of the view's partition, if it is registered.
     pub fn sample_load(&self, status: Option<&PartitionStatus>) -> PartitionLoad {
         status.inspect(|status| self.sampled_since.store(status.since, Ordering::Relaxed));

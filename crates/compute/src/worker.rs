@@ -15,6 +15,7 @@ use tidemark_runtime::pool::{self, Task};
 use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tidemark_timeline::WorkerFrontiers;
 use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
 
 use crate::Config;
 use crate::copies::{define_copy, list_copies};
@@ -58,6 +59,8 @@ struct Placements {
     /// The metadata that was applied last.
     previous_metadata: Option<Arc<Metadata>>,
     running_views: BTreeMap<PartitionId, RunningView>,
+    /// The last [`Report::Utilizations`], and when it was sampled.
+    utilizations: (BTreeMap<PartitionId, u8>, Instant),
     /// A view's task holds its lock. A cancelled task may still be in a step when the view is
     /// placed here again, and must end before its successor registers the partition.
     task_locks: BTreeMap<PartitionId, Weak<tokio::sync::Mutex<()>>>,
@@ -90,6 +93,18 @@ impl Placements {
         views
             .filter_map(|id| self.running_views.get(&id))
             .for_each(|running| running.view.has_fallen_behind.notify_one());
+    }
+
+    fn report_utilizations(&mut self) {
+        let elapsed = self.utilizations.1.elapsed().max(MAINTENANCE_INTERVAL);
+        let views = self.running_views.iter().filter(|(id, _)| !id.is_copy());
+        let percents = BTreeMap::from_iter(
+            views.filter_map(|(id, running)| Some((*id, running.view.sample_utilization(elapsed)?))),
+        );
+        if percents != self.utilizations.0 {
+            self.worker.control.send_report(Report::Utilizations(percents.clone()));
+        }
+        self.utilizations = (percents, Instant::now());
     }
 
     fn report_loads(&self) {
@@ -144,6 +159,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         control: control.clone(),
         config,
     });
+    control.send_report(Report::Utilizations(BTreeMap::new()));
     control.send_report(Report::CopyCapacity(worker.config.copy_bytes));
     // Without a published timestamp, every view would start from its creation.
     control.wait_until_published(1).await;
@@ -151,10 +167,13 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         worker: worker.clone(),
         previous_metadata: None,
         running_views: BTreeMap::new(),
+        utilizations: (BTreeMap::new(), Instant::now()),
         task_locks: BTreeMap::new(),
     };
     let (mut metadata_watch, mut published_watch) = (control.watch_metadata(), control.watch_published());
     metadata_watch.mark_changed();
+    let mut utilization_timer = tokio::time::interval(MAINTENANCE_INTERVAL);
+    utilization_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut sample_timer = tokio::time::interval(SAMPLE_INTERVAL);
     sample_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut memory_timer = tokio::time::interval(MAINTENANCE_INTERVAL);
@@ -169,6 +188,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
                 worker.reporter.update_frontiers(|frontiers| placements.apply_metadata(&metadata, frontiers));
                 placements.previous_metadata = Some(metadata);
             }
+            _ = utilization_timer.tick() => placements.report_utilizations(),
             _ = sample_timer.tick() => {
                 worker.view_memory.enforce_limit();
                 is_near_limit = worker.view_memory.get_free_bytes() < worker.view_memory.get_limit_bytes() / 2;

@@ -12,7 +12,7 @@ use tidemark_protocol::operation::Cause;
 use tidemark_repr::{CollectionId, Stage, Timestamp};
 use tidemark_timeline::{Compaction, FrontierMerger, HoldKind};
 
-use crate::loads::{Period, ViewLoads};
+use crate::loads::{Period, SATURATED_PERCENT, ViewLoads};
 use crate::partition_count::{CountPolicy, choose_first_count, is_skewed};
 use crate::placement::{CATCH_UP_MARGIN_MS, WorkerHealth};
 use crate::reconciler::CostModel;
@@ -243,7 +243,9 @@ impl<Health: WorkerHealth> Review<'_, Health> {
         let range_count = Shape::from_generation(newest).range_count;
         let costs = self.loads.find_range_costs(item.id, newest, Period::Recent, |_| true).unwrap_or_default();
         // A cheaper view is behind because its inputs or its worker are, and snapshots would add to their load.
-        let is_behind = self.is_behind(item.id, newest) || self.throttling_views.contains(&item.id);
+        let is_behind = self.is_behind(item.id, newest)
+            || self.throttling_views.contains(&item.id)
+            || self.loads.get_utilization_percent(item.id, newest, |_, _| true) >= SATURATED_PERCENT;
         let min_millicores = if is_behind { OVERLOAD_MILLICORES / 2 } else { OVERLOAD_MILLICORES };
         let is_overloaded = costs.iter().any(|cost| cost.millicores >= min_millicores);
         if is_overloaded && shape.range_count >= range_count {

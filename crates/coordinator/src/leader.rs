@@ -176,6 +176,7 @@ impl Leader {
                 self.loads.record_loads(node, loads, free_bytes, self.active_ms)
             }
             (Report::Capacity(capacity), Some(_)) => self.loads.nodes.record_capacity(node, capacity, self.active_ms),
+            (Report::Utilizations(percents), Some(_)) => self.loads.record_utilizations(node, percents),
             (Report::Sizes(sizes), Some(_)) => self.loads.nodes.record_sizes(node, sizes, self.active_ms),
             (Report::Upper(upper), Some(_)) => self.frontiers.record_upper(node, upper),
             (Report::Holds(summary), Some(_)) => {

@@ -14,6 +14,9 @@ use crate::worker_memory::WorkerMemory;
 /// must not look like an uneven load.
 const REPORT_WEIGHT: f64 = 1.0 / 16.0;
 
+/// A view is saturated from this utilization. Its input then queues, whether it lacks a second thread or a core.
+pub(crate) const SATURATED_PERCENT: u8 = 85;
+
 /// The time over which a cost is measured.
 #[derive(Clone, Copy)]
 pub(crate) enum Period {
@@ -65,6 +68,7 @@ impl ReplicaLoad {
 #[derive(Default)]
 pub(crate) struct ViewLoads {
     replicas: BTreeMap<NodeId, BTreeMap<PartitionId, ReplicaLoad>>,
+    utilizations: BTreeMap<NodeId, BTreeMap<PartitionId, u8>>,
     pub memory: WorkerMemory,
     pub nodes: NodeLoads,
 }
@@ -84,8 +88,28 @@ impl ViewLoads {
         self.replicas.insert(node, loads.into_iter().map(update_replica).collect());
     }
 
+    pub(crate) fn record_utilizations(&mut self, node: NodeId, percents: BTreeMap<PartitionId, u8>) {
+        self.utilizations.insert(node, percents);
+    }
+
+    /// Returns the utilization of the busiest partition of `generation`, on the least busy replica that `is_counted`.
+    pub(crate) fn get_utilization_percent(
+        &self,
+        view: CollectionId,
+        generation: &Generation,
+        is_counted: impl Fn(PartitionId, NodeId) -> bool,
+    ) -> u8 {
+        let percents = generation.list_partitions(view).filter_map(|(partition, nodes)| {
+            let get_percent =
+                |node| self.utilizations.get(node).and_then(|percents| percents.get(&partition).copied()).unwrap_or(0);
+            nodes.iter().filter(|node| is_counted(partition, **node)).map(get_percent).min()
+        });
+        percents.max().unwrap_or(0)
+    }
+
     pub(crate) fn remove_node(&mut self, node: NodeId) {
         self.replicas.remove(&node);
+        self.utilizations.remove(&node);
         self.memory.remove_node(node);
         self.nodes.remove_node(node);
     }

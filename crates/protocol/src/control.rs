@@ -163,6 +163,8 @@ pub enum Report {
     Capacity(NodeCapacity),
     /// The sizes of a worker's partitions.
     Sizes(BTreeMap<PartitionId, PartitionSize>),
+    /// The recent percentage of the time in which each partition of a view had input to process, unless that is low.
+    Utilizations(BTreeMap<PartitionId, u8>),
 }
 
 /// A starting node's description of itself.

@@ -54,6 +54,7 @@ enum ReportKey {
     Loads,
     Capacity,
     Sizes,
+    Utilizations,
     CompleteHistories,
 }
 
@@ -68,6 +69,7 @@ impl ReportKey {
             Report::CopyCapacity(_) => Self::CopyCapacity,
             Report::Loads { .. } => Self::Loads,
             Report::Capacity(_) => Self::Capacity,
+            Report::Utilizations(_) => Self::Utilizations,
             Report::Sizes(_) => Self::Sizes,
             Report::CompleteHistories(_) => Self::CompleteHistories,
             Report::Holds(_) => Self::Holds,

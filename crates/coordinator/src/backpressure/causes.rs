@@ -8,6 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidemark_repr::{CollectionId, NodeId};
 
+use crate::loads::SATURATED_PERCENT;
+
+/// This much of the delay of a view that waits for its input is latency, which pacing hides and no limit would remove. A
+/// greater delay is a queue on its sources.
+const MAX_LATENCY_MS: u64 = 600;
+/// More causes than this are no outliers, however many views are current.
+const MAX_OUTLIER_COUNT: usize = 3;
 /// One view never throttles.
 pub(super) const MIN_CAUSE_COUNT: usize = 2;
 /// The causes are outliers if the table has more than this many current views for each of them.
@@ -20,6 +27,11 @@ const MAX_COST_GROWTH: f64 = 8.0;
 const HEALTHY_COST_DECAY: f64 = 0.9;
 /// The cost of a view that has no measurement yet.
 const DEFAULT_COST_US: f64 = 1.0;
+
+/// Returns the part of a delay that does not count as a backlog, for a view with `utilization_percent`.
+pub(super) fn get_tolerated_delay_ms(utilization_percent: u8) -> u64 {
+    if utilization_percent >= SATURATED_PERCENT { 0 } else { MAX_LATENCY_MS }
+}
 
 /// The CPU time that a view takes per input change.
 #[derive(Debug, Default)]
@@ -70,12 +82,20 @@ pub(super) struct ViewProgress<'a> {
     /// The worker of its slowest partition.
     pub worker: NodeId,
     pub delay_ms: u64,
-    /// The greatest delay of its inputs.
-    pub input_delay_ms: u64,
+    pub utilization_percent: u8,
+    /// The greatest backlog of its inputs.
+    pub input_backlog_ms: u64,
     /// The time since `worker` has last reported. That part of the delay can be a pause.
     pub silence_ms: u64,
     pub cost_us: f64,
     pub has_regressed: bool,
+}
+
+impl ViewProgress<'_> {
+    /// Returns the part of the delay that a lower write rate would remove.
+    pub(super) fn get_backlog_ms(&self) -> u64 {
+        self.delay_ms.saturating_sub(get_tolerated_delay_ms(self.utilization_percent))
+    }
 }
 
 /// Returns the causes of each table whose views are behind together, by more than `max_delay_ms`.
@@ -90,7 +110,7 @@ pub(super) fn find_causes(
         for &table in view.tables {
             if view.delay_ms <= max_delay_ms {
                 *current_counts.entry(table).or_default() += 1;
-            } else if view.input_delay_ms <= max_delay_ms && view.delay_ms > max_delay_ms + view.silence_ms {
+            } else if view.input_backlog_ms <= max_delay_ms && view.get_backlog_ms() > max_delay_ms + view.silence_ms {
                 let load = view.cost_us * get_write_rate(table);
                 max_loads.entry(view.worker).and_modify(|max_load| *max_load = load.max(*max_load)).or_insert(load);
                 loads.push((table, id, view, load));
@@ -105,7 +125,8 @@ pub(super) fn find_causes(
     }
     causes.retain(|table, views| {
         let current_count = current_counts.get(table).copied().unwrap_or(0);
-        views.len() >= MIN_CAUSE_COUNT && current_count <= MAX_CURRENT_VIEWS_PER_CAUSE * views.len()
+        views.len() >= MIN_CAUSE_COUNT
+            && (views.len() > MAX_OUTLIER_COUNT || current_count <= MAX_CURRENT_VIEWS_PER_CAUSE * views.len())
     });
     causes
 }

@@ -11,7 +11,7 @@ mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use causes::{ChangeCost, MIN_CAUSE_COUNT, ViewProgress, find_causes};
+use causes::{ChangeCost, MIN_CAUSE_COUNT, ViewProgress, find_causes, get_tolerated_delay_ms};
 use throttle::{START_INTERVAL_COUNT, Sample, Throttle, WriteTotals};
 use tidemark_catalog::Catalog;
 use tidemark_catalog::metadata::Metadata;
@@ -204,25 +204,37 @@ impl Backpressure {
                 |id: CollectionId| views.get(&id).map_or_else(|| !reports.is_stopped(id), |view| !view.has_regressed);
             table.causes.retain(|view| was_throttled && is_cause(*view));
             table.causes.extend(causes.remove(id).unwrap_or_default());
-            let find_delay_ms = |id: &CollectionId| views.get(id).map(|view| view.delay_ms);
+            let get_severity = |id: &CollectionId| {
+                views.get(id).map_or((u64::MAX, 0), |view| (view.get_backlog_ms(), view.utilization_percent))
+            };
             // A view whose progress is unknown may be the slowest.
-            table.causes.sort_by_key(|view| (std::cmp::Reverse(find_delay_ms(view).unwrap_or(u64::MAX)), *view));
+            table.causes.sort_by_key(|view| (std::cmp::Reverse(get_severity(view)), *view));
             table.causes.dedup();
             if table.causes.len() < MIN_CAUSE_COUNT {
                 table.throttle.remove_limit();
             }
             // The slowest view can be an outlier among the causes.
-            let delay_ms = table.causes.get(MIN_CAUSE_COUNT - 1).map_or(Some(0), find_delay_ms);
-            match delay_ms.map(|delay_ms| Sample { now_ms, written: table.written, processed_ms: now_ms - delay_ms }) {
+            // Of the views that share a core, the one that runs last shows its utilization.
+            let max_percent = table.causes.iter().filter_map(|id| Some(views.get(id)?.utilization_percent)).max();
+            let find_progress = |id| views.get(id).map(|view| view.delay_ms).zip(max_percent);
+            let progress = table.causes.get(MIN_CAUSE_COUNT - 1).map_or(Some((0, 0)), find_progress);
+            let (delay_ms, utilization_percent) = progress.unzip();
+            let build_sample = |(delay_ms, utilization_percent)| Sample {
+                now_ms,
+                written: table.written,
+                processed_ms: now_ms - delay_ms,
+                utilization_percent,
+            };
+            match progress.map(build_sample) {
                 Some(sample) => table.throttle.record_sample(sample, interval_ms),
                 None => table.throttle.record_outage(table.written, now_ms),
             }
             let limit = table.throttle.get_limit();
-            tracing::trace!(table = %id, delay_ms, ?limit, "reviewed the write limit");
+            tracing::trace!(table = %id, delay_ms, utilization_percent, ?limit, "reviewed the write limit");
             if was_throttled != limit.is_some() {
                 let rows_per_second = limit.map(|limit| limit.rows_per_second.round());
                 let change = if was_throttled { "ended" } else { "started" };
-                tracing::info!(table = %id, rows_per_second, delay_ms, "the throttling of a table has {change}");
+                tracing::info!(table = %id, rows_per_second, delay_ms, utilization_percent, "the throttling of a table has {change}");
             }
         }
     }
@@ -278,25 +290,42 @@ fn measure_progress<'a>(
     let statistics = reports.loads.sum_statistics(reports.metadata);
     let (mut progress, mut table_delays) = (BTreeMap::<_, ViewProgress>::new(), BTreeMap::new());
     for ViewState { id, inputs, tables, cost } in views {
-        let input_delay_ms = inputs.iter().try_fold(0, |max_delay_ms: u64, input| {
-            let delay_ms = match tables.contains(input) {
-                true => (*table_delays.entry(*input).or_insert_with(|| find_delay(*input)))?.0,
-                false => progress.get(input)?.delay_ms,
+        let input_backlog_ms = inputs.iter().try_fold(0, |max_backlog_ms: u64, input| {
+            let backlog_ms = match tables.contains(input) {
+                true => (*table_delays.entry(*input).or_insert_with(|| find_delay(*input)))?
+                    .0
+                    .saturating_sub(get_tolerated_delay_ms(0)),
+                false => progress.get(input).map(|view| view.get_backlog_ms().max(view.input_backlog_ms))?,
             };
-            Some(max_delay_ms.max(delay_ms))
+            Some(max_backlog_ms.max(backlog_ms))
         });
-        let Some((input_delay_ms, (delay_ms, worker))) = input_delay_ms.zip(find_delay(*id)) else {
+        let Some((input_backlog_ms, (delay_ms, worker))) = input_backlog_ms.zip(find_delay(*id)) else {
             *cost = ChangeCost::default();
             continue;
         };
+        let is_running = |partition, node| reports.find_replica_upper(partition, node, causes.contains(id)).is_some();
+        let layout = reports.metadata.layouts.get(id);
+        let utilization_percent =
+            layout.map_or(0, |layout| reports.loads.get_utilization_percent(*id, layout.get_current(), is_running));
         if let Some(totals) = statistics.get(id) {
             let is_behind = delay_ms > START_INTERVAL_COUNT * reports.interval_ms;
             cost.record_totals(totals.cpu_us, totals.input_change_count, is_behind);
         }
         let (cost_us, has_regressed) = (cost.get_cost_us(), cost.has_regressed());
         let silence_ms = reports.monitor.get_silence_ms(worker, reports.now_ms);
-        progress
-            .insert(*id, ViewProgress { tables, worker, delay_ms, input_delay_ms, silence_ms, cost_us, has_regressed });
+        progress.insert(
+            *id,
+            ViewProgress {
+                tables,
+                worker,
+                delay_ms,
+                utilization_percent,
+                input_backlog_ms,
+                silence_ms,
+                cost_us,
+                has_regressed,
+            },
+        );
     }
     progress
 }

@@ -23,6 +23,8 @@ struct Model {
     load: f64,
     speed: f64,
     latency_ms: u64,
+    /// The greatest random addition to the latency, which changes every 100 ms.
+    jitter_ms: u64,
     commit_row_count: f64,
     seed: u64,
     /// The views make no progress for this long from [`PAUSE_START_MS`].
@@ -36,6 +38,7 @@ const HEALTHY: Model = Model {
     load: 0.6,
     speed: 1.0,
     latency_ms: 0,
+    jitter_ms: 0,
     commit_row_count: 50.0,
     seed: 0,
     pause_ms: 0,
@@ -50,8 +53,9 @@ impl Model {
         let (mut random, mut throttle, mut trace) = (StdRng::seed_from_u64(self.seed), Throttle::default(), Vec::new());
         let (mut written, mut row_counts, mut balance, mut noise) = (WriteTotals::default(), Vec::new(), 0.0, 1.0);
         let (mut processed_ms, mut step_upper_ms, mut step_row_count) = (0, 0, 0.0);
+        let (mut busy_ms, mut utilization_percent, mut added_latency_ms) = (0, 0, 0);
         for now_ms in 0..END_MS {
-            let Self { load, speed, latency_ms, .. } =
+            let Self { load, speed, latency_ms, jitter_ms, .. } =
                 if OVERLOAD_MS.contains(&now_ms) { self } else { Self { load: self.normal_load, ..HEALTHY } };
             balance += throttle.get_limit().map_or(f64::MAX, |limit| limit.rows_per_second).min(load * CAPACITY) / 1e3;
             written.commit_count += (balance / self.commit_row_count).floor();
@@ -59,15 +63,18 @@ impl Model {
             balance %= self.commit_row_count;
             row_counts.push(written.row_count);
             let paused_ms = now_ms.checked_sub(PAUSE_START_MS).filter(|paused_ms| *paused_ms < self.pause_ms);
+            busy_ms += u8::from(step_row_count > 0.0);
             step_row_count -= if paused_ms.is_some() { 0.0 } else { speed * noise * CAPACITY / 1e3 };
             if step_row_count < 0.0 {
                 processed_ms = step_upper_ms;
-                step_upper_ms = processed_ms.max((now_ms - latency_ms) / INTERVAL_MS * INTERVAL_MS);
+                step_upper_ms = processed_ms.max((now_ms - latency_ms - added_latency_ms) / INTERVAL_MS * INTERVAL_MS);
                 step_row_count = row_counts[step_upper_ms as usize] - row_counts[processed_ms as usize];
             }
             if now_ms % 100 == 0 {
                 noise = random.random_range(0.8..1.2);
-                let sample = Sample { now_ms, written, processed_ms };
+                added_latency_ms = if jitter_ms > 0 { random.random_range(0..jitter_ms) } else { 0 };
+                utilization_percent = std::mem::take(&mut busy_ms).midpoint(utilization_percent);
+                let sample = Sample { now_ms, written, processed_ms, utilization_percent };
                 match paused_ms >= Some(1_200) && !self.has_heartbeats {
                     true => throttle.record_outage(written, now_ms),
                     false => throttle.record_sample(sample, INTERVAL_MS),
@@ -125,6 +132,19 @@ fn a_pause_of_the_views_neither_ends_a_limit_nor_adds_more_than_twice_its_durati
 }
 
 #[test]
+fn a_varying_latency_does_not_keep_the_limit_below_the_capacity() {
+    for (seed, (latency_ms, jitter_ms)) in (0..12).zip([(60, 100), (30, 250), (150, 250)].into_iter().cycle()) {
+        let model = Model { load: 1.5, latency_ms, jitter_ms, seed, ..HEALTHY };
+        let trace = model.simulate_writes();
+        let (admitted_share, delay_ms) = (trace.measure_load(OVERLOAD_MS), trace.find_max_delay_ms(20_000..END_MS));
+        assert!(
+            admitted_share >= 0.8 && delay_ms <= 1_000 + latency_ms,
+            "{model:?}: admitted {admitted_share:.2}, delay {delay_ms} ms"
+        );
+    }
+}
+
+#[test]
 fn a_new_leader_adopts_a_limit_once() {
     let (mut backpressure, views) = (Backpressure::default(), vec![CollectionId(1), CollectionId(2)]);
     let limit = WriteLimit { rows_per_second: 800.0, capacity: 1000.0, views };
@@ -169,10 +189,18 @@ const QUIET_TABLE: CollectionId = CollectionId(101);
 /// has a number of views, their delay, that of their inputs, and whether they have regressed.
 fn count_causes(groups: &[(usize, u64, u64, bool)]) -> Vec<(CollectionId, usize)> {
     let tables = &[BUSY_TABLE, QUIET_TABLE].into();
-    let views = groups.iter().flat_map(|&(view_count, delay_ms, input_delay_ms, has_regressed)| {
+    let views = groups.iter().flat_map(|&(view_count, delay_ms, input_backlog_ms, has_regressed)| {
         let (worker, cost_us) = (NodeId(1), 1.0);
-        let build_view =
-            move |_| ViewProgress { tables, worker, delay_ms, input_delay_ms, silence_ms: 50, cost_us, has_regressed };
+        let build_view = move |_| ViewProgress {
+            tables,
+            worker,
+            delay_ms,
+            utilization_percent: 100,
+            input_backlog_ms,
+            silence_ms: 50,
+            cost_us,
+            has_regressed,
+        };
         (0..view_count).map(build_view)
     });
     let get_write_rate = |table| if table == BUSY_TABLE { 1000.0 } else { 10.0 };
@@ -184,6 +212,7 @@ fn count_causes(groups: &[(usize, u64, u64, bool)]) -> Vec<(CollectionId, usize)
 fn only_views_that_are_behind_together_throttle_and_only_their_busy_table() {
     assert_eq!(count_causes(&[(2, 500, 0, false), (6, 0, 0, false)]), [(BUSY_TABLE, 2)]);
     assert_eq!(count_causes(&[(2, 500, 0, false), (7, 0, 0, false)]), []);
+    assert_eq!(count_causes(&[(4, 500, 0, false), (400, 0, 0, false)]), [(BUSY_TABLE, 4)]);
     assert_eq!(count_causes(&[(1, 500, 0, false), (30, 500, 500, false)]), []);
     assert_eq!(count_causes(&[(1, 500, 0, false), (30, 500, 0, true)]), []);
     assert_eq!(count_causes(&[(8, 140, 0, false)]), [], "their worker has been silent since they fell behind");

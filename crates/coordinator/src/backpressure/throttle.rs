@@ -15,6 +15,8 @@ use std::collections::VecDeque;
 
 use tidemark_repr::planted;
 
+use super::causes::get_tolerated_delay_ms;
+
 /// A limit starts above a delay of this many intervals between cuts.
 pub(super) const START_INTERVAL_COUNT: u64 = 12;
 /// It then keeps the delay below this many, which is within the least lag bound.
@@ -33,10 +35,11 @@ const MAX_MEASUREMENT_MS: u64 = 2_000;
 /// A drain changes the delay by twice this much in [`MAX_MEASUREMENT_MS`].
 const MIN_DELAY_CHANGE_MS: u64 = 200;
 /// The relative change of the estimated capacity per second: while the views are behind and no rate is measured yet, while
-/// they keep up, and once they have kept up for [`MAX_MEASUREMENT_MS`].
+/// they keep up, and once they have kept up for [`MAX_MEASUREMENT_MS`] or their utilization is below [`IDLE_PERCENT`].
 const DECREASE_RATE: f64 = -0.3;
 const SLOW_INCREASE_RATE: f64 = 0.06;
 const FAST_INCREASE_RATE: f64 = 0.5;
+const IDLE_PERCENT: u8 = 75;
 /// A limit ends once the writers use less than this share of it.
 const MIN_USED_SHARE: f64 = 0.5;
 /// A provisional limit needs a backlog of this many transactions, and a rise of the write rate by this factor.
@@ -69,6 +72,8 @@ pub(super) struct Sample {
     pub written: WriteTotals,
     /// The views have processed what was written until this time.
     pub processed_ms: u64,
+    /// The share of the time in which they have input to process.
+    pub utilization_percent: u8,
 }
 
 impl Sample {
@@ -136,7 +141,7 @@ impl Throttle {
     /// Keeps the estimated capacity while the progress of the views is unknown. Its measurement starts again afterwards.
     pub(super) fn record_outage(&mut self, written: WriteTotals, now_ms: u64) {
         let processed_ms = self.samples.back().map_or(now_ms, |last| last.processed_ms);
-        let elapsed_seconds = self.push_sample(Sample { now_ms, written, processed_ms });
+        let elapsed_seconds = self.push_sample(Sample { now_ms, written, processed_ms, utilization_percent: 100 });
         (self.last_current_ms, self.last_behind_ms) = (now_ms, now_ms);
         self.limit = self.limit.and_then(|limit| match limit.is_provisional {
             true => self.relax_limit(limit, elapsed_seconds, now_ms),
@@ -150,7 +155,11 @@ impl Throttle {
         let (now_ms, elapsed_seconds) = (sample.now_ms, self.push_sample(sample));
         self.base_delay_ms = self.base_delay_ms.min(sample.get_delay_ms());
         let interval_count = if self.limit.is_some() { TARGET_INTERVAL_COUNT } else { START_INTERVAL_COUNT };
-        let is_behind = sample.get_delay_ms() > self.base_delay_ms + interval_count * interval_ms
+        // Input that arrives in bursts saturates a view for moments at any rate, which must not lower a limit.
+        let utilization_percent =
+            if self.limit.is_some() { self.measure_utilization_percent(now_ms) } else { sample.utilization_percent };
+        let latency_ms = self.base_delay_ms.max(get_tolerated_delay_ms(utilization_percent));
+        let is_behind = sample.get_delay_ms() > latency_ms + interval_count * interval_ms
             && self.get_backlog().commit_count > MAX_UNQUEUED_COMMIT_COUNT;
         *(if is_behind { &mut self.last_behind_ms } else { &mut self.last_current_ms }) = now_ms;
         if now_ms >= self.last_behind_ms.max(self.last_healthy_rate_ms) + 1000 {
@@ -160,7 +169,7 @@ impl Throttle {
         self.limit = match (self.limit, is_behind) {
             (None, false) => None,
             (None, true) => self.start_limit(sample),
-            (Some(limit), false) => self.raise_limit(limit, elapsed_seconds, now_ms),
+            (Some(limit), false) => self.raise_limit(limit, elapsed_seconds, sample),
             (Some(limit), true) => self.lower_limit(limit, elapsed_seconds, sample),
         };
         if let Some(limit @ Limit { rows_per_second, capacity, .. }) = self.limit {
@@ -230,18 +239,27 @@ impl Throttle {
         self.last_wait_ms = now_ms;
     }
 
-    fn raise_limit(&self, limit: Limit, elapsed_seconds: f64, now_ms: u64) -> Option<Limit> {
+    fn raise_limit(&self, limit: Limit, elapsed_seconds: f64, sample: Sample) -> Option<Limit> {
+        let (now_ms, is_idle) = (sample.now_ms, self.measure_utilization_percent(sample.now_ms) < IDLE_PERCENT);
         if planted::is_active("permanent-write-limit") {
             return Some(limit);
         }
         let period_ms = if limit.is_provisional { MIN_MEASUREMENT_MS } else { MAX_MEASUREMENT_MS };
         let is_settled = now_ms >= self.last_behind_ms + period_ms;
-        let increase_rate = if is_settled || limit.is_provisional { FAST_INCREASE_RATE } else { SLOW_INCREASE_RATE };
+        let increase_rate =
+            if is_settled || is_idle || limit.is_provisional { FAST_INCREASE_RATE } else { SLOW_INCREASE_RATE };
         // The views have processed all of that, including what preceded the limit.
         let min_capacity = if limit.is_provisional { self.measure_write_rate(MAX_MEASUREMENT_MS, now_ms) } else { 0.0 };
         let capacity = min_capacity.max(limit.capacity * (increase_rate * elapsed_seconds).exp());
         let is_unused = is_settled && self.measure_write_rate(period_ms, now_ms) < MIN_USED_SHARE * capacity;
         (!is_unused).then_some(Limit { rows_per_second: capacity, capacity, ..limit })
+    }
+
+    /// Returns the mean utilization in the last second, as far as the limit covers that.
+    fn measure_utilization_percent(&self, now_ms: u64) -> u8 {
+        let samples =
+            || self.list_recent_samples(self.limit.map_or(0, |limit| now_ms - limit.started_ms).min(1000), now_ms);
+        (samples().map(|sample| usize::from(sample.utilization_percent)).sum::<usize>() / samples().count()) as u8
     }
 
     fn get_healthy_rate(&self) -> f64 {

@@ -211,6 +211,7 @@ fn feed_messages_keep_their_bytes() {
             used_millicores: 3,
             available_bytes: 4,
         }),
+        Report::Utilizations([(PARTITION, 90)].into()),
         Report::Sizes(
             [(PARTITION, PartitionSize { live_bytes: 1, history_bytes: 2, change_bytes_per_second: 3 })].into(),
         ),

@@ -7,7 +7,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use tidemark_repr::work::Work;
+use tokio::time::Instant;
 
 use super::Pool;
 
@@ -31,6 +33,19 @@ impl Priority {
     pub const ALL: [Self; 3] = [Self::Foreground, Self::CatchUp, Self::Background];
 }
 
+/// Measures the time from each wakeup of a task to the end of its poll.
+#[derive(Default)]
+struct BusyTimer {
+    total: Duration,
+    woken_at: Option<Instant>,
+}
+
+impl BusyTimer {
+    fn get_total(&self) -> Duration {
+        self.total + self.woken_at.map_or(Duration::ZERO, |woken_at| woken_at.elapsed())
+    }
+}
+
 #[derive(Default)]
 struct TaskState {
     is_batched: bool,
@@ -40,6 +55,7 @@ struct TaskState {
     is_cancelled: AtomicBool,
     used_work: AtomicU64,
     cpu_time_ns: AtomicU64,
+    busy_timer: Mutex<BusyTimer>,
 }
 
 /// The priority and the usage of one task.
@@ -76,6 +92,11 @@ impl TaskControl {
     /// Returns the CPU time of that work. A simulation uses the estimate.
     pub fn get_cpu_time(&self) -> Duration {
         Duration::from_nanos(self.0.cpu_time_ns.load(Ordering::Relaxed))
+    }
+
+    /// Returns the time for which a batched task has run or has waited for a core.
+    pub fn get_busy_time(&self) -> Duration {
+        self.0.busy_timer.lock().get_total()
     }
 
     fn get_next_priority(&self) -> Priority {
@@ -120,11 +141,18 @@ impl<T: Send + 'static> Task<T> {
             let poll_and_measure = |context: &mut Context| {
                 let (poll, work) = tidemark_repr::work::measure_work(|| future.as_mut().poll(context));
                 state.was_last_poll_long.store(work > pool.config.max_foreground_work, Ordering::Relaxed);
+                if state.is_batched {
+                    let mut timer = state.busy_timer.lock();
+                    *timer = BusyTimer { total: timer.get_total(), woken_at: None };
+                }
                 poll
             };
             std::future::poll_fn(poll_and_measure).await
         };
         let schedule = move |runnable: Runnable| {
+            if runnable.metadata().is_batched() {
+                runnable.metadata().0.busy_timer.lock().woken_at = Some(Instant::now());
+            }
             pool.get_slots(runnable.metadata().get_next_priority()).submit_poll(runnable);
         };
         let builder = async_task::Builder::new().metadata(control).propagate_panic(true);
