@@ -28,7 +28,7 @@ pub use history::{HistoryClient, HistorySource, RemoteScan};
 pub use introspection::IntrospectionClient;
 pub use lookups::LookupMonitor;
 pub use peek::{
-    MAX_PREFETCH_PEEK_COUNT, PeekCall, PeekClient, PeekGateway, Prefetch, ResponseBatch, concatenate_batches,
+    MAX_PREFETCH_PEEK_COUNT, PagedScan, PeekCall, PeekClient, PeekGateway, Prefetch, ResponseBatch, concatenate_batches,
 };
 pub use stream::{
     IdleReader, SnapshotAdmission, SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, UpdateStream,

@@ -41,10 +41,20 @@ pub struct Config {
     /// The most memory that one query, or the snapshot of one subscription, may use for rows.
     #[arg(long, default_value_t = 1 << 30)]
     pub max_result_bytes: usize,
+    /// A larger result or snapshot is computed while it is sent, if its query allows that. A cursor buffers a sixteenth.
+    #[arg(long, default_value_t = 4 << 20)]
+    pub max_buffered_result_bytes: usize,
     /// The most memory that the rows of all queries, cursors, subscriptions and uncommitted writes may use together.
     #[arg(long, default_value_t = 4 << 30)]
     pub max_memory_bytes: usize,
     /// The limits of the partition cache.
     #[command(flatten)]
     pub cache: tidemark_dataplane::CacheConfig,
+}
+
+impl Config {
+    /// Returns the size of the pages in which a streamed result or snapshot reads its scan.
+    pub(crate) fn get_page_bytes(&self) -> usize {
+        (self.max_buffered_result_bytes.min(self.max_result_bytes) / 16).clamp(1, 1 << 20)
+    }
 }

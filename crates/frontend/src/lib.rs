@@ -18,6 +18,7 @@ mod handle;
 mod handshake;
 mod introspection;
 mod listener;
+mod producer;
 mod protocol;
 mod rewound_catalogs;
 mod security;

@@ -15,6 +15,7 @@ pub mod load;
 pub mod node;
 pub mod operation;
 pub mod oracle;
+pub mod paging;
 pub mod peek;
 pub mod replica;
 pub mod sessions;

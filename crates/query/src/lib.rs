@@ -18,7 +18,8 @@ mod written_views;
 
 pub use clock_plan::list_clock_comparisons;
 pub use cluster::{ClusterSource, SessionPrefetch};
+pub use executor::QueryStream;
 pub use explain::explain_plan;
 pub use prepared::PreparedQuery;
 pub use source::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext, WaitReport};
-pub use transaction::{MutationResult, PreparedMutation, Transaction};
+pub use transaction::{MutationResult, PreparedMutation, Streamability, Transaction};

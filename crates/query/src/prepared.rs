@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use tidemark_catalog::Catalog;
-use tidemark_expr::{Finishing, RelationExpr};
+use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, WorkingSet};
 use tidemark_sql::gate_subqueries;
 use tidemark_sql::optimizer::{Analyzer, COLLECTION_ROW_COUNT, optimize, prune_columns};
 
 use crate::clock_plan::ClockPlan;
-use crate::executor::{LoweringMode, PrefixJoin, Program, is_produced_in_order, lower_query};
+use crate::executor::{LoweringMode, PrefixJoin, Program, StreamPlan, is_produced_in_order, lower_query};
 use crate::explain::{explain_fetches, explain_finishing, explain_plan};
 use crate::hidden_rows::{HiddenRows, RowSource};
 
@@ -22,6 +22,8 @@ pub struct PreparedQuery {
     program: Arc<Program>,
     /// The memory of `program`.
     pub(crate) working_set: WorkingSet,
+    /// Present if the rows can be computed a chunk at a time.
+    pub(crate) stream_plan: Option<Arc<StreamPlan>>,
     /// The program for transactions that have written one of `collections`, lowered on first use.
     own_writes_program: OnceLock<SqlResult<Arc<Program>>>,
     collections: Vec<CollectionId>,
@@ -96,7 +98,24 @@ impl PreparedQuery {
             Arc::new(FallbackPlan { is_optimized: false, ..FallbackPlan::new(plan, &finishing, &hidden_rows, None) })
         });
         let query = Self::from_optimized(optimize(relation, catalog), finishing, hidden_rows, catalog)?;
-        Ok(Self { clock_plan, gated_plan, ..query.add_prefix_attempts(catalog)? })
+        let stream_plan = query.plan_stream(catalog)?.map(Arc::new);
+        Ok(Self { clock_plan, gated_plan, stream_plan, ..query.add_prefix_attempts(catalog)? })
+    }
+
+    fn plan_stream(&self, catalog: &Catalog) -> SqlResult<Option<StreamPlan>> {
+        if self.finishing.order.is_empty() || self.finishing.limit.is_some() || self.collections.is_empty() {
+            return Ok(StreamPlan::new(&self.program));
+        }
+        // Only a limit makes the lowering choose an index for the order.
+        let finishing = Finishing { limit: Some(ScalarExpr::new_null()), ..self.finishing.clone() };
+        let program = lower_query(self.plan.clone(), finishing, catalog, LoweringMode::Pushdown, &self.hidden_rows)?;
+        Ok(StreamPlan::new(&Arc::new(program)))
+    }
+
+    /// Returns false if the query is never [streamable](crate::Transaction::get_streamability).
+    #[inline]
+    pub fn has_stream_plan(&self) -> bool {
+        self.stream_plan.is_some()
     }
 
     /// Returns a query that first tries to join only a prefix of its sorted input, if that promises to be cheaper.
@@ -145,6 +164,7 @@ impl PreparedQuery {
         Ok(Self {
             program,
             working_set,
+            stream_plan: None,
             own_writes_program: OnceLock::new(),
             collections: plan.list_collections().into_iter().collect(),
             system_relations: system_relations.into_iter().collect(),

@@ -54,8 +54,9 @@ const STREAM_BUGS: [PlantedBug; 4] = [
     PlantedBug { name: "start-before-snapshot", faults: &[(Kill, ReplicatedCompute); 3] },
 ];
 
-/// Bugs of the streams that subscribers share.
-const SHARED_STREAM_BUGS: [PlantedBug; 2] = [
+/// Bugs of streamed results, and of the streams that subscribers share.
+const FRONTEND_BUGS: [PlantedBug; 3] = [
+    PlantedBug { name: "repeated-scan-rows", faults: &[(ConnectionReset, Frontend); 3] },
     PlantedBug { name: "join-before-frontier", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "unrouted-errors", faults: &[(NoFault, Frontend); 3] },
 ];
@@ -81,7 +82,7 @@ pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
         .into_iter()
         .chain(DISABLED_FIXES.iter().copied())
         .chain(STREAM_BUGS)
-        .chain(SHARED_STREAM_BUGS)
+        .chain(FRONTEND_BUGS)
         .chain(WITNESS_BUGS)
         .chain(STAGING_BUGS)
         .map(shorten_schedule)

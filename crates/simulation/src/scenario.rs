@@ -40,6 +40,7 @@ const FLAG_CHOICES: &[(&str, &str, &[&str])] = &[
     ("compute", "max-parked-peeks", &["16"]),
     ("frontend", "cache-bytes", &["0", "200000"]),
     ("frontend", "write-buffer-bytes", &["64", "256", "2048"]),
+    ("frontend", "max-buffered-result-bytes", &["256", "2048"]),
     ("frontend", "session-threads", &["3"]),
 ];
 
@@ -93,6 +94,7 @@ impl Scenario {
                 .iter()
                 .map(|role| (*role, "--stream-chunk-bytes=16".into()))
                 .chain(staging_flag)
+                .chain(seed.is_multiple_of(2).then(|| ("frontend", "--max-buffered-result-bytes=1024".into())))
                 .collect(),
             exceeds_history_budget: false,
             workload: WorkloadOptions {

@@ -36,6 +36,7 @@ mod shared_streams;
 mod skipping_views;
 mod sql;
 mod staged_transactions;
+mod streamed_results;
 mod subscribe;
 mod text_types;
 mod time;

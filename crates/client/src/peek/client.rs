@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use tidemark_expr::ColumnOrder;
 use tidemark_protocol::peek::{Peek, PeekRequest, ReadMode};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{NodeId, PartitionId, RowBatch, SqlError, SqlResult, SqlState, Timestamp};
@@ -18,16 +19,17 @@ use tokio::time::Instant;
 
 use super::Prefetch;
 use super::mailbox::{Delivery, Event, Mailbox};
+use super::paging::PagedScan;
 use super::requests::{Assignment, ClientState, Request, Target, assign_peek};
 use super::splitting::SplitPeeks;
 use crate::cluster::{Routing, build_compacted_error, build_dropped_error, find_final_refusal};
 use crate::{ClusterView, OracleClient};
 
-const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(160));
+pub(super) const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(160));
 
 /// A peek fails once this many connections were lost while a worker ran it, because it may be what stops the workers.
 /// A rolling restart of three replicas and of a replacement interrupts it less often.
-const MAX_INTERRUPTION_COUNT: u32 = 5;
+pub(super) const MAX_INTERRUPTION_COUNT: u32 = 5;
 
 /// Reads partitions wherever they are. Clones share the connections.
 #[derive(Clone)]
@@ -59,6 +61,11 @@ impl PeekClient {
             started_at: None,
             deadline: Instant::now(),
         }
+    }
+
+    /// Prepares a scan of `peeks`, which have no reduction. Each of them must return its rows in `order`.
+    pub fn start_paged_scan(&self, timestamp: Timestamp, peeks: Vec<Peek>, order: Vec<ColumnOrder>) -> PagedScan {
+        PagedScan::new(self.0.clone(), timestamp, peeks, order)
     }
 
     /// Sends the lookups among `peeks` for a timestamp that is not known yet, but is at least `lower`.

@@ -4,6 +4,7 @@ mod client;
 mod copies;
 mod gateway;
 mod mailbox;
+mod paging;
 mod prefetch;
 mod replies;
 mod requests;
@@ -11,6 +12,7 @@ mod splitting;
 
 pub use client::{PeekCall, PeekClient};
 pub use gateway::{PeekGateway, ResponseBatch};
+pub use paging::PagedScan;
 pub use prefetch::Prefetch;
 pub use replies::MAX_PREFETCH_PEEK_COUNT;
 pub use splitting::concatenate_batches;

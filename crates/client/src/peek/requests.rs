@@ -82,6 +82,7 @@ pub(super) struct ClientState {
     pub cluster: ClusterView,
     lookup_links: LinkPool<PeekRoute>,
     scan_links: LinkPool<PeekRoute>,
+    pub page_links: LinkPool<super::paging::PageRoute>,
     next_request_id: AtomicU64,
     /// The client whose rounds take the lookups along.
     rounds: Option<OracleClient>,
@@ -101,12 +102,17 @@ impl ClientState {
         Self {
             lookup_links: LinkPool::new(&cluster, Service::Peek),
             scan_links: LinkPool::new(&cluster, Service::Scan),
+            page_links: LinkPool::new(&cluster, Service::PagedPeek),
             next_request_id: AtomicU64::new(0),
             peers: ArcSwapOption::empty(),
             recent_calls: RecentCalls::default(),
             cluster,
             rounds,
         }
+    }
+
+    pub fn allocate_request_id(&self) -> u64 {
+        self.next_request_id.fetch_add(1, Ordering::Relaxed)
     }
 
     fn load_peers(&self, routing: &Routing) -> Arc<Peers> {

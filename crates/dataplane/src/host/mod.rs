@@ -206,6 +206,7 @@ impl PartitionHost {
         for service in [Service::Peek, Service::Scan] {
             services.spawn(accept_connections(network.listen(service), state.clone(), peek::serve_connection));
         }
+        services.spawn(accept_connections(network.listen(Service::PagedPeek), state.clone(), peek::serve_paged_peeks));
         services.spawn(accept_connections(network.listen(Service::Stream), state.clone(), stream::serve_connection));
         let admission_listener = network.listen(Service::SnapshotAdmission);
         services.spawn(accept_connections(admission_listener, state.clone(), stream::serve_admission));

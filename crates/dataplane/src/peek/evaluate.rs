@@ -109,6 +109,7 @@ impl PlanEvaluator {
 
     pub fn finish(&mut self) -> SqlResult<RowBatch> {
         let rows = self.reducer.finish()?;
+        self.state_bytes = 0;
         check_size(rows.get_byte_size(), self.max_bytes).map(|()| rows)
     }
 }

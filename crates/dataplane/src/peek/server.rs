@@ -309,13 +309,33 @@ fn read_versions(store: &Arc<Partition>, lower: Timestamp, peek: &Peek) -> Optio
 async fn finish_peek(
     host: &Arc<HostState>,
     timestamp: Timestamp,
-    mut progress: Progress,
+    progress: Progress,
     permit: &mut ScanPermit<'_>,
     report_progress: impl Fn(),
 ) -> Result<Outcome, Refusal> {
+    Ok(match wait_for_scan(host, timestamp, progress, &report_progress).await? {
+        Ok(job) => wait_with_reports(Box::pin(job.run_on_pool(permit)), &report_progress).await.into(),
+        Err(outcome) => outcome,
+    })
+}
+
+/// The scan of a peek, or its outcome if it needs no further one.
+type OpenedPeek = Result<Box<ScanJob>, Outcome>;
+
+/// Waits until `peek` can be read at `timestamp`.
+pub(super) async fn open_peek(host: &Arc<HostState>, timestamp: Timestamp, peek: Peek) -> Result<OpenedPeek, Refusal> {
+    wait_for_scan(host, timestamp, Progress::Parked(peek), || ()).await
+}
+
+async fn wait_for_scan(
+    host: &Arc<HostState>,
+    timestamp: Timestamp,
+    mut progress: Progress,
+    report_progress: impl Fn(),
+) -> Result<OpenedPeek, Refusal> {
     loop {
         progress = match progress {
-            Progress::Finished(outcome) => return Ok(outcome),
+            Progress::Finished(outcome) => return Ok(Err(outcome)),
             Progress::Parked(peek) => match host.wait_for_replica(peek.partition).await {
                 Ok(replica) => {
                     let times = find_required_time(&replica, timestamp, &peek)..=timestamp;
@@ -339,9 +359,7 @@ async fn finish_peek(
                 }
                 Err(refusal) => Box::pin(start_archived_peek(host, timestamp, peek, refusal)).await?,
             },
-            Progress::Scanning(job) => {
-                Progress::Finished(wait_with_reports(Box::pin(job.run_on_pool(permit)), &report_progress).await.into())
-            }
+            Progress::Scanning(job) => return Ok(Ok(job)),
         };
     }
 }
@@ -390,7 +408,7 @@ pub fn evaluate_peek(store: &Arc<Partition>, timestamp: Timestamp, peek: Peek) -
     }
 }
 
-struct ScanJob {
+pub(super) struct ScanJob {
     scan: Scan,
     evaluator: PlanEvaluator,
     /// The most entries that the steps so far can have read.
@@ -439,6 +457,19 @@ impl ScanJob {
             if let Some(result) = self.result {
                 return result;
             }
+        }
+    }
+
+    /// Returns further rows of a job without a reduction, and the job unless it has ended. They then have at least `page_bytes`.
+    pub(super) async fn read_page(mut self: Box<Self>, page_bytes: usize) -> SqlResult<(RowBatch, Option<Box<Self>>)> {
+        self.admitted_bytes = page_bytes;
+        while self.result.is_none() && self.evaluator.get_state_bytes() < page_bytes {
+            let run_step = |job: &mut Box<Self>| job.run_step() && job.evaluator.get_state_bytes() < job.admitted_bytes;
+            self = pool::run_slice(Priority::Background, self, run_step).await;
+        }
+        match self.result.take() {
+            Some(result) => Ok((result?, None)),
+            None => Ok((self.evaluator.finish()?, Some(self))),
         }
     }
 

@@ -51,10 +51,12 @@ impl Session {
             SessionCommand::Fetch { name, count, timeout_ms, is_move } => {
                 let row_count = count.map_or(usize::MAX, |count| count as usize);
                 let source = Box::pin(self.fetch_rows(name, row_count, timeout_ms.map(Duration::from_millis))).await?;
-                if *is_move {
-                    self.connection.output.write_counted_completion("MOVE", source.rows.len() as u64);
+                if !is_move {
+                    return Ok(Some(source));
                 }
-                return Ok((!is_move).then_some(source));
+                let row_count = Box::pin(self.skip_rows(source)).await?;
+                self.connection.output.write_counted_completion("MOVE", row_count);
+                return Ok(None);
             }
             SessionCommand::Close(Some(name)) => self.portals.take_portal(name).map(|_| "CLOSE CURSOR")?,
             SessionCommand::Close(None) => {

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::Session;
 use super::execute::Position;
 use super::leading_reads::has_lagging_input;
-use super::portal::{Portal, PortalState};
+use super::portal::{Portal, PortalState, RowSource};
 use super::prepare::Prepared;
 use super::query::{QueryRequest, ReadScope};
 use super::snapshot::StatementSnapshot;
@@ -51,6 +51,8 @@ pub struct PendingRead {
 struct BatchResults {
     /// The results in order, up to the first error.
     results: Vec<SqlResult<Vec<Row>>>,
+    /// Replaces `results` for a single query whose result is too large to buffer.
+    streamed: Option<Box<RowSource>>,
     /// The error of the query after those that ran, if it has no plan for `catalog`.
     planning_error: Option<SqlError>,
     catalog: Arc<tidemark_catalog::Catalog>,
@@ -134,7 +136,7 @@ impl Session {
             let end = *sent_count + batch_size;
             let is_final = is_final && end == reads.len();
             self.connection.restart_timeout(self.settings.statement_timeout);
-            let Some(batch) = self.run_batch(&mut reads[*sent_count..end], is_final).await? else {
+            let Some(mut batch) = self.run_batch(&mut reads[*sent_count..end], is_final).await? else {
                 if let Some(snapshot) = &mut self.transaction.snapshot {
                     // The range holds to which the batch may have narrowed this hold are no longer renewed.
                     snapshot.hold = self.frontend.reads.hold_snapshot(snapshot.timestamp);
@@ -145,7 +147,7 @@ impl Session {
             for result in batch.results {
                 let read = &reads[*sent_count];
                 let rows = result.map_err(|error| self.redact_error(error, read.get_plan(), &batch.catalog))?;
-                self.send_result(read, rows).await?;
+                self.send_result(read, rows, batch.streamed.take()).await?;
                 *sent_count += 1;
                 let end = reads.get(*sent_count).map_or(later_output.len(), |next| next.output_offset - base_offset);
                 self.connection.output.write_encoded(&later_output[read.output_offset - base_offset..end]);
@@ -163,6 +165,7 @@ impl Session {
         let scope = if is_final { ReadScope::FinalStatements } else { ReadScope::Transaction };
         self.send_prefetch(reads.iter().map(PendingRead::as_request), is_final);
         let mut retries = self.count_snapshot_retries();
+        let mut streamed = None;
         let (results, failure, snapshot) = loop {
             let mut snapshot = self.select_read_snapshot(reads.iter().map(PendingRead::get_plan), is_final).await?;
             let mut failure = self.run_computation(|session| session.recompile_reads(reads, &snapshot.catalog)).await?;
@@ -187,7 +190,14 @@ impl Session {
                 system_rows.extend(Box::pin(self.load_system_rows(query, &snapshot.catalog)).await?);
             }
             let requests = valid_reads.iter().map(PendingRead::as_request);
-            let results = self.run_queries(requests, &snapshot, &system_rows, scope).await;
+            let max_buffered_bytes = self.frontend.config.max_buffered_result_bytes;
+            let mut results = self.run_queries(requests, &snapshot, &system_rows, scope, max_buffered_bytes).await;
+            if let ([read], [Err(error)]) = (&*reads, &results[..])
+                && self.needs_stream(error, read.get_plan(), scope)
+            {
+                let source = Box::pin(self.open_stream(read.as_request(), &snapshot, &system_rows, scope)).await;
+                results[0] = source.map(|source| streamed = Some(Box::new(source))).map(|()| Vec::new());
+            }
             if !self.discard_lost_snapshot(&mut retries, results.iter().find_map(|result| result.as_ref().err())) {
                 break (results, failure, snapshot);
             }
@@ -208,7 +218,7 @@ impl Session {
             memory => memory?,
         };
         let planning_error = failure.map(|(_, error)| error);
-        Ok(Some(BatchResults { results, planning_error, catalog: snapshot.catalog, _memory }))
+        Ok(Some(BatchResults { results, streamed, planning_error, catalog: snapshot.catalog, _memory }))
     }
 
     /// Makes every plan valid for `catalog`. It stops at the first that fails, and returns its index and error.
@@ -246,9 +256,17 @@ impl Session {
         first_failure
     }
 
-    async fn send_result(&mut self, read: &PendingRead, rows: Vec<Row>) -> SqlResult<()> {
+    async fn send_result(
+        &mut self,
+        read: &PendingRead,
+        rows: Vec<Row>,
+        streamed: Option<Box<RowSource>>,
+    ) -> SqlResult<()> {
         if let (Some(described), Some(actual)) = (&read.prepared.compiled.columns, &read.get_plan().columns) {
             self.replace_description(described, actual, &read.formats)?;
+        }
+        if let Some(mut source) = streamed {
+            return Box::pin(self.send_rows(&mut source, &read.formats, usize::MAX)).await.map(drop);
         }
         let columns = read.get_plan().columns.as_deref().unwrap_or_default();
         let encoding = RowEncoding { columns, formats: &read.formats, time_zone: self.settings.bind_context.time_zone };

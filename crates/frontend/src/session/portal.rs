@@ -1,7 +1,8 @@
 //! Portals and cursors, which are one thing: a statement with its parameters and its unsent rows.
 //!
 //! A row leaves its portal only when it is written to the output, with no wait in between, so an
-//! interrupted `FETCH` loses none.
+//! interrupted `FETCH` loses none. The exception is `FETCH ALL` of a [streamed result](super::streamed_results), after whose
+//! interruption the cursor fails.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use tidemark_repr::{Column, Datum, Row, SqlError, SqlResult, SqlState};
 
 use super::Session;
 use super::prepare::Prepared;
+use super::streamed_results::ResultStream;
 use super::transaction::Block;
 use crate::build_limit_error;
 use crate::copy::CopyEncoder;
@@ -88,6 +90,8 @@ pub struct RowSource {
     pub memory: MemoryReservation,
     /// The origin of further rows.
     pub subscription: Option<Box<Subscription>>,
+    /// Their origin for a query with a large result.
+    pub stream: Option<Box<ResultStream>>,
     pub tag: CommandTag,
     /// Whether the statement has already had its effect, so that a cancel request or a timeout must
     /// not fail it: a write may have committed, and `FETCH` has taken the rows from its cursor.
@@ -104,6 +108,7 @@ impl RowSource {
             rows: rows.into(),
             memory: MemoryReservation::default(),
             subscription: None,
+            stream: None,
             tag,
             has_taken_effect: false,
             has_current_row: false,
@@ -324,6 +329,9 @@ impl Session {
             Box::pin(wait).await?;
             self.timeline.raise_floor(subscription.get_progress());
         }
+        if source.rows.is_empty() && source.stream.is_some() {
+            Box::pin(self.receive_chunk(source, true)).await?;
+        }
         Ok(source.rows.pop_front())
     }
 
@@ -340,8 +348,17 @@ impl Session {
         let mut portal = self.portals.take_portal(name)?;
         let result = self.fetch_from_portal(&mut portal, row_count, timeout).await;
         let columns = portal.get_columns();
+        let stream = match &mut portal.state {
+            PortalState::Running(source) if row_count == usize::MAX => source.stream.as_mut(),
+            _ => None,
+        };
+        let stream = stream.map(|stream| Box::new(stream.hand_over()));
         self.portals.restore_portal(name, portal);
-        Ok(RowSource { has_taken_effect: true, ..RowSource::new(columns, result?, CommandTag::Counted("FETCH")) })
+        Ok(RowSource {
+            has_taken_effect: stream.is_none(),
+            stream,
+            ..RowSource::new(columns, result?, CommandTag::Counted("FETCH"))
+        })
     }
 
     async fn fetch_from_portal(
@@ -360,6 +377,9 @@ impl Session {
         };
         if row_count == 0 && source.has_current_row {
             return Err(SqlError::unsupported("fetching the current row again with a count of 0"));
+        }
+        if row_count != usize::MAX {
+            self.buffer_rows(source, row_count).await?;
         }
         source.has_current_row = source.subscription.is_none() && (1..=source.rows.len()).contains(&row_count);
         while let Some((subscription, rows)) = source.get_live_subscription()

@@ -65,6 +65,7 @@ impl Session {
         snapshot: &StatementSnapshot,
         system_rows: &[(String, Vec<Row>)],
         scope: ReadScope,
+        max_buffered_bytes: usize,
     ) -> Vec<SqlResult<Vec<Row>>> {
         // Reads need to be recorded only if a write can depend on them.
         if scope == ReadScope::Transaction && self.transaction.snapshot.is_some() {
@@ -73,6 +74,7 @@ impl Session {
         if scope != ReadScope::Historical {
             requests.clone().for_each(|request| self.transaction.record_names(&request.compiled.read_set));
         }
+        let memory_limit_bytes = self.choose_memory_limit(requests.clone(), scope, max_buffered_bytes);
         let unrecorded_work = Transaction::new(true);
         let work =
             self.transaction.work.as_deref().filter(|_| scope != ReadScope::Historical).unwrap_or(&unrecorded_work);
@@ -87,6 +89,7 @@ impl Session {
             })
             .collect();
         let context = build_statement_context(&self.frontend, snapshot, &[], &values, system_rows, &report);
+        let context = StatementContext { memory_limit_bytes, ..context };
         let source = &self.prefetch.wrap_source(&self.frontend.source);
         let is_last_use = scope == ReadScope::FinalStatements && self.transaction.work.is_none();
         let inputs = queries.iter().flatten().flat_map(|(query, _)| query.get_collections()).copied();
@@ -136,20 +139,19 @@ impl Session {
             }
             _ => {
                 let mut retries = self.count_snapshot_retries();
-                rows.rows = loop {
+                rows = loop {
                     let result = self.run_select(prepared, source.as_select()?, parameters).await;
                     if !self.discard_lost_snapshot(&mut retries, result.as_ref().err()) {
-                        break result?.into();
+                        break result?;
                     }
                 };
-                rows.memory = MemoryReservation::reserve_rows(&rows.rows)?;
             }
         }
         rows.columns = prepared.get_latest_columns().unwrap_or_default();
         Ok(rows)
     }
 
-    async fn run_select(&mut self, prepared: &Prepared, select: &Select, parameters: &Row) -> SqlResult<Vec<Row>> {
+    async fn run_select(&mut self, prepared: &Prepared, select: &Select, parameters: &Row) -> SqlResult<RowSource> {
         let (mut snapshot, _hold, scope) =
             match self.evaluate_timestamp(select.as_of.as_ref(), parameters, "AS OF").await? {
                 Some(as_of) => {
@@ -174,17 +176,24 @@ impl Session {
             self.frontend.reads.hold_history(select.query.get_collections().iter().copied(), snapshot.timestamp)
         });
         let system_rows = self.load_system_rows(&select.query, &snapshot.catalog).await?;
-        let results = self
-            .run_queries(std::iter::once(QueryRequest { compiled, parameters }), &snapshot, &system_rows, scope)
-            .await;
+        // The client may fetch only the first rows. Starting a scan of an old time twice costs more than that saves.
+        let divisor = if scope == ReadScope::Historical { 1 } else { 16 };
+        let (request, max_buffered_bytes) =
+            (QueryRequest { compiled, parameters }, self.frontend.config.max_buffered_result_bytes / divisor);
+        let results =
+            self.run_queries(std::iter::once(request), &snapshot, &system_rows, scope, max_buffered_bytes).await;
         let result = results.into_iter().next().ok_or_else(|| SqlError::internal("a query has no result"))?;
+        if result.as_ref().is_err_and(|error| self.needs_stream(error, compiled, scope)) {
+            return Box::pin(self.open_stream(request, &snapshot, &system_rows, scope)).await;
+        }
         let mut rows = result.map_err(|error| self.redact_error(error, compiled, &snapshot.catalog))?;
         for row in rows.iter_mut().take_while(|_| !select.effects.is_empty()) {
             for (column, effect) in &select.effects {
                 *row = self.apply_effect(effect, row, *column).await?;
             }
         }
-        Ok(rows)
+        let memory = MemoryReservation::reserve_rows(&rows)?;
+        Ok(RowSource { memory, ..RowSource::new(None, rows, CommandTag::Counted("SELECT")) })
     }
 
     /// Returns the transaction's snapshot for the query of `prepared`, whose first plan may not have needed a timestamp.

@@ -26,6 +26,9 @@ pub struct Evaluation {
     /// Whether the rows of the inputs at `as_of` are needed.
     needs_input_rows: bool,
     limit_bytes: usize,
+    /// See [`Self::get_snapshot_limit_bytes`].
+    is_stateless: bool,
+    has_distinct_rows: bool,
 }
 
 impl Evaluation {
@@ -52,6 +55,8 @@ impl Evaluation {
             dataflow: SteppedDataflow::new(dataflow, as_of, runs_on_worker(relation)),
             failures: FailureTracker::new(as_of, first_live_time),
             needs_input_rows: plan.with_snapshot || upsert_state.is_some() || depends_on_old_rows(relation, catalog),
+            is_stateless: runs_on_worker(relation) && upsert_state.is_none(),
+            has_distinct_rows: find_unique_key(relation, catalog).is_some(),
             upsert_state,
             as_of,
             with_snapshot: plan.with_snapshot,
@@ -61,6 +66,13 @@ impl Evaluation {
 
     pub fn get_sources(&self) -> &[Source] {
         self.dataflow.get_dataflow().get_sources()
+    }
+
+    /// Returns the size above which the snapshot is [paged](super::paged_snapshot), if it can be. Pages are consolidated only
+    /// one by one, so a snapshot that can have equal rows is paged only if it would fail otherwise.
+    pub fn get_snapshot_limit_bytes(&self, max_buffered_bytes: usize) -> Option<usize> {
+        let limit_bytes = self.limit_bytes.min(if self.has_distinct_rows { max_buffered_bytes } else { usize::MAX });
+        (self.is_stateless && self.with_snapshot).then_some(limit_bytes)
     }
 
     /// Returns where the stream of the sources must begin.

@@ -221,6 +221,12 @@ impl InputStream {
         stream
     }
 
+    /// Returns a stream of the same inputs that has only the errors of its snapshot at `as_of`.
+    pub fn reopen_without_rows(&self, as_of: Timestamp) -> Self {
+        let open_stream = |sources| self.context.client.open(sources, StreamStart::Errors { as_of });
+        Self::new(self.context.clone(), self.inputs.clone(), self.alarm.clone(), open_stream)
+    }
+
     fn new(
         context: StreamContext,
         inputs: Arc<[Input]>,

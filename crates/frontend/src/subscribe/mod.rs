@@ -14,6 +14,7 @@ mod evaluation;
 mod failures;
 mod input;
 mod multiset;
+mod paged_snapshot;
 mod position;
 mod resume_token;
 mod router;
@@ -27,10 +28,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
-use tidemark_client::ReadCoordinator;
+use tidemark_client::{ReadCoordinator, StreamError};
 use tidemark_expr::{Context, ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{Datum, Row, RowPacker, SqlError, SqlResult, Timestamp};
+use tidemark_repr::{Datum, Row, RowBatch, RowPacker, SqlError, SqlResult, Timestamp};
 use tidemark_sql::plan::SubscribePlan;
 use tidemark_timeline::{JoinedInputsHold, SnapshotHold, SubscriptionHold};
 
@@ -49,6 +50,7 @@ pub use self::resume_token::ResumeToken;
 use self::sequencer::{Event, Sequencer};
 pub use self::shared::SubscriberGroups;
 use self::shared::SubscriptionInput;
+use crate::producer::Producer;
 use crate::security::access::ReadAccess;
 use crate::server::Frontend;
 
@@ -76,8 +78,13 @@ pub struct Subscription {
     catalog: Arc<Catalog>,
     stream: SubscriptionInput,
     evaluation: Evaluation,
-    /// The `AS OF` time, until the dataflow has completed it.
+    as_of: Timestamp,
+    /// Keeps `as_of` until the dataflow has completed it, or `snapshot_pages` has its own hold.
     snapshot_hold: Option<SnapshotHold>,
+    /// The snapshot's rows, until they are delivered or the stream has brought them.
+    snapshot_pages: Option<Producer<RowBatch>>,
+    /// Whether the snapshot was too large for the stream.
+    is_snapshot_paged: bool,
     sequencer: Sequencer,
     /// What the sequencer has delivered and the caller has not taken.
     events: VecDeque<Event>,
@@ -117,8 +124,16 @@ impl Subscription {
         let collections: Arc<[_]> = plan.relation.list_collections().into_iter().collect();
         let holds = collections.iter().map(|collection| frontend.reads.hold_subscription(*collection)).collect();
         let (client, start) = (&frontend.streams.client, evaluation.get_stream_start());
-        let open_stream = |sources| client.open_with_snapshot_limit(sources, start, limit_bytes);
+        let paging_bytes = evaluation.get_snapshot_limit_bytes(frontend.config.max_buffered_result_bytes);
+        let open_stream =
+            |sources| client.open_with_snapshot_limit(sources, start, paging_bytes.unwrap_or(limit_bytes));
         let stream = InputStream::open(&frontend.streams, &catalog, sources, open_stream)?;
+        let snapshot_pages = match (paging_bytes, &*stream.inputs) {
+            // `UP TO` excludes the snapshot.
+            (Some(_), [_]) if up_to == Some(as_of) => Some(Producer::Finished(Ok(()))),
+            (Some(_), [input]) => Some(paged_snapshot::create_snapshot_pages(frontend, &catalog, input, as_of)),
+            _ => None,
+        };
         let stream = SubscriptionInput::new(stream, &frontend.subscriber_groups);
         let envelope = Envelope {
             column_count: relation.get_arity(),
@@ -133,7 +148,10 @@ impl Subscription {
             catalog,
             stream,
             evaluation,
+            as_of,
             snapshot_hold: Some(snapshot_hold),
+            snapshot_pages,
+            is_snapshot_paged: false,
             sequencer: if plan.has_start_time() && !plan.with_snapshot { sequencer.into_resumed() } else { sequencer },
             events: VecDeque::new(),
             envelope,
@@ -202,6 +220,10 @@ impl Subscription {
     async fn advance(&mut self) -> SqlResult<()> {
         // The previous call may have been interrupted during a step.
         self.evaluation.wait_for_step(&mut self.sequencer).await?;
+        // The sequencer passes `as_of` only if that time has no error.
+        if self.snapshot_pages.is_some() && self.sequencer.get_upper() > self.as_of {
+            return Box::pin(self.deliver_snapshot_page()).await;
+        }
         if self.sequencer.get_upper() >= self.sequencer.get_due_time() {
             return self.wait_and_deliver_events(self.sequencer.get_release_time()).await;
         }
@@ -219,23 +241,53 @@ impl Subscription {
         let advance = tokio::select! {
             biased;
             error = self.access.wait_until_revoked() => return Err(error),
-            advance = receive_advance => advance.map_err(|error| error.to_sql_error(&self.catalog))?,
+            advance = receive_advance => advance,
         };
+        if matches!(advance, Err(StreamError::SnapshotTooLarge { .. })) && self.snapshot_pages.is_some() {
+            self.is_snapshot_paged = true;
+            self.stream.reopen_without_rows(self.as_of);
+            return Ok(());
+        }
+        let advance = advance.map_err(|error| error.to_sql_error(&self.catalog))?;
         let input_bytes = advance.updates.iter().map(|update| update.batch.get_byte_size()).sum();
         self.resize_memory(input_bytes)?;
         // The first advance of a stream completes its start time.
-        self.snapshot_hold = None;
+        if !self.is_snapshot_paged {
+            (self.snapshot_hold, self.snapshot_pages) = (None, None);
+        }
         self.evaluation.start_step(advance, &mut self.sequencer)?;
         self.evaluation.wait_for_step(&mut self.sequencer).await?;
         self.resize_memory(0)
     }
 
-    /// Waits until `due_time` is published. Then it delivers the published events, and fails if an error follows them.
-    async fn wait_and_deliver_events(&mut self, due_time: Timestamp) -> SqlResult<()> {
+    /// Delivers the next page of the snapshot, or ends it.
+    async fn deliver_snapshot_page(&mut self) -> SqlResult<()> {
+        self.wait_for_acknowledgment().await;
+        self.access.wait_until_readable(self.as_of).await?;
+        let Some(pages) = &mut self.snapshot_pages else { return Ok(()) };
+        match pages.receive_item().await? {
+            Some(rows) => {
+                self.sequencer.deliver_first_marker(&self.access.watch_lineage().borrow(), &mut self.events);
+                self.output_bytes += rows.get_byte_size();
+                self.events.push_back(Event::Changes(self.as_of, rows));
+            }
+            None => self.snapshot_pages = None,
+        }
+        self.snapshot_hold = None;
+        self.resize_memory(0)
+    }
+
+    /// Waits until a progress row may rely on the holds.
+    async fn wait_for_acknowledgment(&mut self) {
         if let Some((reads, timestamp)) = &self.pending_acknowledgment {
             reads.wait_until_acknowledged(&self.holds, *timestamp).await;
             self.pending_acknowledgment = None;
         }
+    }
+
+    /// Waits until `due_time` is published. Then it delivers the published events, and fails if an error follows them.
+    async fn wait_and_deliver_events(&mut self, due_time: Timestamp) -> SqlResult<()> {
+        self.wait_for_acknowledgment().await;
         self.stream.get_alarm().wait_until_published(due_time).await;
         let mut published = self.access.wait_until_readable(due_time).await?;
         if self.envelope.with_progress {

@@ -57,6 +57,7 @@ pub struct Sequencer {
     up_to: Timestamp,
     /// The least distance of a marker that follows no change from the previous one.
     idle_interval_ms: Timestamp,
+    has_first_marker: bool,
     is_started: bool,
     /// Whether the client already has the rows of `as_of`.
     is_resumed: bool,
@@ -74,6 +75,7 @@ impl Sequencer {
             as_of,
             up_to,
             idle_interval_ms: IDLE_PROGRESS_INTERVAL_MS,
+            has_first_marker: false,
             is_started: false,
             is_resumed: false,
         }
@@ -143,13 +145,18 @@ impl Sequencer {
         if self.is_started || self.with_progress { self.get_due_time() } else { self.progress }
     }
 
+    /// Appends the marker that precedes the snapshot, unless it has been delivered.
+    pub fn deliver_first_marker(&mut self, lineage: &Lineage, output: &mut VecDeque<Event>) {
+        if !std::mem::replace(&mut self.has_first_marker, true) {
+            let token = ResumeToken::new(self.as_of, lineage).filter(|_| self.is_resumed);
+            output.extend(self.with_progress.then_some(Event::Progress(self.as_of, token)));
+        }
+    }
+
     /// Appends the events that are complete and below `published`.
     pub fn deliver_events(&mut self, published: Timestamp, lineage: &Lineage, output: &mut VecDeque<Event>) {
-        if !self.is_started {
-            self.is_started = true;
-            let token = ResumeToken::new(self.as_of, lineage).filter(|_| self.is_resumed);
-            output.extend(self.with_progress.then_some(Event::Progress(self.progress, token)));
-        }
+        self.deliver_first_marker(lineage, output);
+        self.is_started = true;
         let limit = self.upper.min(published).min(self.up_to);
         let row_limit =
             if self.with_progress { limit } else { limit.max(self.upper.min(self.up_to).min(self.as_of + 1)) };

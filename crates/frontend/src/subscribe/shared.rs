@@ -218,6 +218,12 @@ impl SubscriptionInput {
         Self { context, inputs, alarm, own_stream: Some(Box::new(stream)), sharing, upper: 0 }
     }
 
+    /// See [`InputStream::reopen_without_rows`]. No advance may have been returned.
+    pub fn reopen_without_rows(&mut self, as_of: Timestamp) {
+        assert_eq!(self.upper, 0, "the snapshot has been returned");
+        self.own_stream = self.own_stream.take().map(|stream| Box::new(stream.reopen_without_rows(as_of)));
+    }
+
     /// Returns the alarm of the subscription's task.
     pub fn get_alarm(&self) -> &Alarm {
         &self.alarm

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use smallvec::smallvec;
 use tidemark_expr::{AggregateExpr, AggregateKind, ColumnOrder, Mfp, ScalarExpr};
+use tidemark_protocol::paging::*;
 use tidemark_protocol::peek::*;
 use tidemark_protocol::replica::*;
 use tidemark_protocol::stream::*;
@@ -50,6 +51,17 @@ fn list_peeks() -> Vec<Peek> {
         Peek { partition: PARTITION, unchanged_since: Some(2), selection, plan, max_bytes: 3 }
     };
     parts.map(build_peek).into()
+}
+
+#[test]
+fn paging_messages_keep_their_bytes() {
+    let open = PageRequest::Open { id: 1, timestamp: 9, peek: list_peeks().remove(0), page_bytes: 5 };
+    let mut encodings = Encodings::default();
+    encodings
+        .add_messages("PageRequest", [open, PageRequest::Next { id: 1, page_bytes: 6 }, PageRequest::Close { id: 2 }]);
+    encodings
+        .add_messages("PageResponse", [PageResponse { id: 2, outcome: Outcome::Rows(build_rows()), is_last: true }]);
+    encodings.assert_pinned("paging");
 }
 
 #[test]

@@ -139,6 +139,11 @@ impl ClusterSource {
         Self { peeks, state }
     }
 
+    /// Returns the client that asks the workers.
+    pub fn get_peek_client(&self) -> &PeekClient {
+        &self.peeks
+    }
+
     fn send_peeks<'a>(&'a self, context: &'a StatementContext<'a>, peeks: Vec<Peek>) -> ReportingCall<'a> {
         ReportingCall {
             call: self.peeks.peek_all(context.timestamp, peeks),

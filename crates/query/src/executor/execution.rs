@@ -17,6 +17,7 @@ use tidemark_repr::{
 use tidemark_sql::optimizer::scalar::is_unbound;
 
 use super::budget::MemoryAccount;
+use super::chunks::ChunkState;
 use super::finishing::{RowWindow, finish_rows};
 use super::pipeline::Pipeline;
 use super::program::{Operation, Program, Recursion, Slot, Step};
@@ -42,6 +43,8 @@ pub(super) struct Execution {
     /// The first step of the current round that has not completed.
     step_index: usize,
     pub(super) result: Vec<Row>,
+    /// Present in the execution for one chunk of a stream.
+    chunk: Option<Box<ChunkState>>,
 }
 
 /// The context values of the latest program. The programs of a batch mostly read the same ones.
@@ -104,7 +107,25 @@ impl Execution {
             round_index: 0,
             step_index: 0,
             result: Vec::new(),
+            chunk: None,
         })
+    }
+
+    /// Returns an execution that has not started, with the same parameters and slots.
+    pub(super) fn copy_for_chunk(&self, chunk: ChunkState) -> Self {
+        let (parameters, slots, chunk) = (self.parameters.clone(), self.slots.clone(), Some(Box::new(chunk)));
+        Self { parameters, slots, chunk, limit_bytes: self.limit_bytes, ..Self::default() }
+    }
+
+    /// Returns whether `slot` had its rows at the start, so that its step or fetch is skipped.
+    #[inline]
+    pub(super) fn is_filled(&self, slot: Slot) -> bool {
+        self.chunk.as_ref().is_some_and(|chunk| chunk.is_filled[slot])
+    }
+
+    /// Returns the size of the slots.
+    pub(super) fn get_used_bytes(&self) -> usize {
+        self.used_bytes
     }
 
     /// Accounts for `byte_size` bytes of fetched rows.
@@ -135,12 +156,17 @@ impl Execution {
             has_hidden_rows: program.has_hidden_rows,
         };
         for step in &rounds[self.round_index].steps[self.step_index..] {
-            runner.run_step(step)?;
+            if self.chunk.as_ref().is_none_or(|chunk| !chunk.is_filled[step.output]) {
+                runner.run_step(step)?;
+            }
             self.step_index += 1;
             self.used_bytes = runner.memory.used_bytes;
         }
         if self.round_index + 1 == rounds.len() {
-            let window = RowWindow::evaluate(&finishing.limit, &finishing.offset, &parameters)?;
+            let window = match &self.chunk {
+                Some(chunk) => chunk.window,
+                None => RowWindow::evaluate(&finishing.limit, &finishing.offset, &parameters)?,
+            };
             self.result = finish_rows(
                 finishing,
                 window,

@@ -62,6 +62,18 @@ impl RowWindow {
         self.offset == 0 && batch.iter().try_fold(0, add_count).is_some_and(|row_count| row_count <= limit)
     }
 
+    /// Returns whether the window has no row.
+    pub(super) fn is_exhausted(&self) -> bool {
+        self.limit == 0
+    }
+
+    /// Makes it the window of the rows that follow `batch`.
+    pub(super) fn skip_rows(&mut self, batch: &RowBatch) {
+        let row_count = batch.iter().map(|(_, diff)| diff as usize).fold(0, usize::saturating_add);
+        self.limit = self.limit.saturating_sub(row_count.saturating_sub(self.offset));
+        self.offset = self.offset.saturating_sub(row_count);
+    }
+
     /// Returns the number of leading rows that determine the result, or `usize::MAX` for all.
     fn get_end(&self) -> usize {
         self.offset.saturating_add(self.limit)

@@ -9,12 +9,14 @@
 
 mod access;
 mod budget;
+mod chunks;
 mod disjunction;
 mod execution;
 mod extrema;
 mod fetch;
 mod finishing;
 mod join_table;
+mod linearity;
 mod lookup;
 mod lower;
 mod order;
@@ -29,7 +31,9 @@ mod text_prefix;
 
 pub(crate) use access::Access;
 pub(crate) use budget::run_dataflow_on_pool;
+pub use chunks::QueryStream;
 pub(crate) use fetch::{Fetch, MAX_KEYS_PER_PEEK};
+pub(crate) use linearity::StreamPlan;
 pub(crate) use lower::{LoweringMode, lower_query};
 pub(crate) use order::is_produced_in_order;
 pub(crate) use prefix_join::{PREFIX_TOO_SHORT, PrefixJoin};

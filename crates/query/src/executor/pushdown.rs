@@ -107,7 +107,7 @@ impl Fetch {
         self.plan = Some(Arc::new(plan));
     }
 
-    fn is_unique_lookup(&self) -> bool {
+    pub(super) fn is_unique_lookup(&self) -> bool {
         matches!(&self.access, Access::Keys(lookup) if lookup.is_unique)
     }
 

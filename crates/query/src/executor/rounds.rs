@@ -161,6 +161,20 @@ pub(crate) async fn execute_program(
     batch.take_results().next().unwrap_or(Ok(Vec::new()))
 }
 
+/// Runs all rounds of `execution`, and returns it with its result.
+pub(super) async fn complete_execution(
+    program: &Arc<Program>,
+    execution: Execution,
+    transaction: &Transaction,
+    context: &StatementContext<'_>,
+    source: &impl ReadSource,
+) -> SqlResult<Execution> {
+    let mut batch = Batch::new(transaction, context, 1);
+    batch.jobs.push(Job { program, execution });
+    batch.run_rounds(source).await;
+    batch.error.map_or_else(|| Ok(batch.jobs.remove(0).execution), Err)
+}
+
 /// Sends the peeks of one round of all `jobs` at once and fills their slots.
 async fn run_fetches(
     jobs: &mut [Job<'_>],
@@ -178,6 +192,10 @@ async fn run_fetches(
         let parameters = unpack_parameters(&job.execution.parameters);
         let (summaries, mut previous_key) = (job.list_summaries(round_index), None);
         for (fetch_index, fetch) in job.list_fetches(round_index).iter().enumerate() {
+            if job.execution.is_filled(summaries[fetch_index].output) {
+                peek_counts.push(0);
+                continue;
+            }
             let start = peeks.len();
             let build_peeks = |peeks: &mut _| fetch.build_peeks(&parameters, &job.execution.slots, max_bytes, peeks);
             if let Some(peek) = summaries[fetch_index].build_peek(&parameters, &mut previous_key, max_bytes) {
@@ -201,7 +219,7 @@ async fn run_fetches(
         let mut peeks = Vec::new();
         for job in jobs.iter() {
             let parameters = unpack_parameters(&job.execution.parameters);
-            for fetch in job.list_fetches(round_index) {
+            for fetch in job.list_fetches(round_index).iter().filter(|fetch| !job.execution.is_filled(fetch.output)) {
                 fetch.build_keyed_peeks(&parameters, &job.execution.slots, max_bytes, &mut peeks).ok()?;
             }
         }
@@ -211,6 +229,9 @@ async fn run_fetches(
     let (mut batches, mut peek_counts) = (batches.into_iter(), peek_counts.into_iter());
     for job in jobs.iter_mut() {
         for (summary, peek_count) in job.list_summaries(round_index).iter().zip(&mut peek_counts) {
+            if job.execution.is_filled(summary.output) {
+                continue;
+            }
             let rows = concatenate_batches(batches.by_ref().take(peek_count as usize));
             job.execution.charge_bytes(rows.get_byte_size())?;
             job.execution.slots[summary.output] = rows;

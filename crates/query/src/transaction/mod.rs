@@ -14,7 +14,10 @@ mod duplicate_keys;
 mod mutation;
 mod own_index;
 mod read_set;
+mod streamed_reads;
 mod table_writer;
+
+pub use streamed_reads::Streamability;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

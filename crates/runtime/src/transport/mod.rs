@@ -80,6 +80,8 @@ pub enum Service {
     ControlDetour,
     /// The probes by which coordinators measure their delays.
     CoordinatorProbe,
+    /// Peeks whose result is read a page at a time.
+    PagedPeek,
 }
 
 /// A failure of a connection or of a request.

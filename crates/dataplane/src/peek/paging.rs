@@ -1,0 +1,129 @@
+//! The worker's side of [paged peeks](tidemark_protocol::paging).
+//!
+//! A paused scan costs the rest of one page and its pin. Nothing can revoke a pin, so a scan that stays paused ends by itself
+//! once no hold justifies that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidemark_protocol::paging::{PageRequest, PageResponse};
+use tidemark_protocol::peek::{Outcome, Peek};
+use tidemark_protocol::replica::Refusal;
+use tidemark_repr::hash::HashMap;
+use tidemark_repr::{PartitionId, RowBatch, SqlError, SqlState, Timestamp};
+use tidemark_runtime::task::JoinSet;
+use tidemark_runtime::{Connection, Sender};
+use tokio::sync::mpsc;
+
+use super::server::{open_peek, wait_with_reports};
+use crate::host::HostState;
+
+/// The most scans of one frontend. They are not parked peeks, so that idle cursors cannot make other reads fail.
+const MAX_SCAN_COUNT: usize = 16_384;
+/// A paused scan checks at this interval whether it may keep its pin.
+const PIN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A scan of a time that the indexes lack pins a later one, which has no hold. It ends if its partition has more pinned times.
+const MAX_PINNED_TIME_COUNT: usize = 32;
+
+pub(crate) async fn serve_paged_peeks(
+    host: Arc<HostState>,
+    (sender, mut receiver): Connection<PageResponse, PageRequest>,
+) {
+    let (mut tasks, mut scans) = (JoinSet::new(), HashMap::default());
+    loop {
+        let request = tokio::select! {
+            biased;
+            Some(result) = tasks.join_next() => {
+                match result {
+                    Ok(id) => drop(scans.remove(&id)),
+                    Err(error) if error.is_panic() => return sender.close(),
+                    Err(_) => {}
+                }
+                continue;
+            }
+            request = receiver.receive() => request,
+        };
+        match request {
+            Ok(PageRequest::Open { id, .. }) if scans.len() >= MAX_SCAN_COUNT => {
+                let message = format!("a worker has reached its limit of {MAX_SCAN_COUNT} streamed scans per frontend");
+                let outcome = Outcome::Failed(SqlError::new(SqlState::INSUFFICIENT_RESOURCES, message));
+                sender.send(&PageResponse { id, outcome, is_last: true }).ok();
+            }
+            Ok(PageRequest::Open { id, timestamp, peek, page_bytes }) => {
+                let (page_sizes, requests) = mpsc::channel(1);
+                let scan = PagedPeek { host: host.clone(), sender: sender.clone(), id, timestamp };
+                let task = tasks.spawn(async move {
+                    let result = scan.send_pages(peek, page_bytes, requests).await;
+                    scan.send_outcome(result.unwrap_or_else(Outcome::Refused), true);
+                    id
+                });
+                scans.insert(id, (page_sizes, task));
+            }
+            Ok(PageRequest::Next { id, page_bytes }) => {
+                scans.get(&id).and_then(|(page_sizes, _)| page_sizes.try_send(page_bytes).ok());
+            }
+            Ok(PageRequest::Close { id }) => scans.remove(&id).into_iter().for_each(|(_, task)| task.abort()),
+            Err(_) => return,
+        }
+    }
+}
+
+struct PagedPeek {
+    host: Arc<HostState>,
+    sender: Sender<PageResponse>,
+    id: u64,
+    timestamp: Timestamp,
+}
+
+impl PagedPeek {
+    fn send_outcome(&self, outcome: Outcome, is_last: bool) {
+        self.sender.send(&PageResponse { id: self.id, outcome, is_last }).ok();
+    }
+
+    /// Sends each page but the last, which it returns. `requests` has the sizes of the pages after the first.
+    async fn send_pages(
+        &self,
+        peek: Peek,
+        mut page_bytes: usize,
+        mut requests: mpsc::Receiver<usize>,
+    ) -> Result<Outcome, Refusal> {
+        let (partition, report_progress) = (peek.partition, || self.send_outcome(Outcome::Running, false));
+        let opening = Box::pin(open_peek(&self.host, self.timestamp, peek));
+        let (mut rows, mut job) = match wait_with_reports(opening, report_progress).await? {
+            Ok(job) => (RowBatch::default(), Some(job)),
+            Err(Outcome::Rows(rows)) => (rows, None),
+            Err(outcome) => return Ok(outcome),
+        };
+        let was_held = self.inspect_pins(partition).is_some_and(|(is_held, _)| is_held);
+        loop {
+            if let Some(running) = job.take_if(|_| rows.is_empty()) {
+                match wait_with_reports(Box::pin(running.read_page(page_bytes)), report_progress).await {
+                    Ok(page) => (rows, job) = page,
+                    Err(error) => return Ok(Outcome::Failed(error)),
+                }
+            }
+            let page = Outcome::Rows(rows.split_prefix(page_bytes));
+            if rows.is_empty() && job.is_none() {
+                return Ok(page);
+            }
+            self.send_outcome(page, false);
+            page_bytes = loop {
+                if let Ok(request) = tokio::time::timeout(PIN_CHECK_INTERVAL, requests.recv()).await {
+                    break request.ok_or(Refusal::Unavailable)?;
+                }
+                let may_keep_pin =
+                    |(is_held, time_count)| is_held || (!was_held && time_count <= MAX_PINNED_TIME_COUNT);
+                if job.is_some() && !self.inspect_pins(partition).is_some_and(may_keep_pin) {
+                    return Err(Refusal::Unavailable);
+                }
+            };
+        }
+    }
+
+    /// Returns whether the indexes of `partition` keep the scan's time anyway, and the number of times that scans pin.
+    fn inspect_pins(&self, partition: PartitionId) -> Option<(bool, usize)> {
+        let replicas = self.host.replicas.load();
+        let store = &replicas.get(&partition)?.store;
+        Some((store.is_index_readable(self.timestamp), store.count_pinned_times()))
+    }
+}

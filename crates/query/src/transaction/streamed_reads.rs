@@ -1,0 +1,60 @@
+//! Starts queries whose rows are computed after their statement has returned.
+//!
+//! Such a query cannot see its transaction any more. So it starts only while that has no changes, and records at once
+//! everything that it may read.
+
+use std::sync::Arc;
+
+use tidemark_catalog::Catalog;
+use tidemark_repr::{SqlError, SqlResult};
+
+use super::Transaction;
+use crate::executor::QueryStream;
+use crate::hidden_rows::ReadScope;
+use crate::{ClusterSource, PreparedQuery, StatementContext};
+
+/// Whether the rows of a query can be computed a chunk at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Streamability {
+    /// They cannot.
+    None,
+    /// They can, but that may repeat much work for each chunk.
+    Costly,
+    /// They can, at about the usual cost.
+    Cheap,
+}
+
+impl Transaction {
+    /// Returns whether [`Self::stream_query`] accepts `query` now.
+    pub fn get_streamability(&self, query: &PreparedQuery) -> Streamability {
+        match &query.stream_plan {
+            None => Streamability::None,
+            Some(_) if self.has_uncommitted_changes() => Streamability::None,
+            // The validation of a clock read needs the whole result.
+            Some(_) if query.clock_plan.is_some() && self.is_recording() => Streamability::None,
+            Some(plan) if plan.is_cheap && query.gated_plan.is_none() => Streamability::Cheap,
+            // A stream has no second attempt, so it can raise an error that the gated plan would avoid.
+            Some(_) => Streamability::Costly,
+        }
+    }
+
+    /// Starts `query`, whose scan is read in pages of at most `max_page_bytes`. `catalog` is that of `context`. The caller
+    /// must hold the timestamp for as long as the result exists.
+    pub fn stream_query(
+        &self,
+        query: &PreparedQuery,
+        context: &StatementContext<'_>,
+        (source, catalog): (&ClusterSource, &Arc<Catalog>),
+        max_page_bytes: usize,
+    ) -> SqlResult<QueryStream> {
+        let plan = query.stream_plan.as_ref().filter(|_| self.get_streamability(query) != Streamability::None);
+        let plan = plan.ok_or_else(|| SqlError::internal("the query cannot be streamed"))?;
+        self.start_query(query, catalog)?;
+        let is_recording = self.begin_reads();
+        QueryStream::new(plan, context, (source, catalog), max_page_bytes, |fetch, peeks| match peeks {
+            _ if !is_recording => {}
+            Some((parameters, peeks)) => self.record_fetch(fetch, parameters, &[], peeks, context.timestamp),
+            None => self.reads.lock().add_peeks(&fetch.item, &[], ReadScope::Table, context.timestamp, || None),
+        })
+    }
+}
