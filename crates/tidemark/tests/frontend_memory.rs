@@ -5,10 +5,10 @@ use bytes::Bytes;
 use futures::SinkExt;
 use tokio_postgres::Client;
 
-/// Each of these holds about 20 MB until its transaction ends.
+/// Each of these holds about 20 MB until its transaction ends. The cursors have queries that are not streamed.
 const HOLDERS: [&str; 3] = [
-    "DECLARE held CURSOR FOR SELECT * FROM pages; FETCH 1 held",
-    "DECLARE held CURSOR FOR SUBSCRIBE pages; FETCH 1 held",
+    "DECLARE held CURSOR FOR SELECT * FROM pages ORDER BY -id; FETCH 1 held",
+    "DECLARE held CURSOR FOR SUBSCRIBE (SELECT -id, body FROM pages); FETCH 1 held",
     "INSERT INTO drafts SELECT id, rpad('', 10000, 'x') FROM generate_series(1, 2000) id",
 ];
 const MAX_HOLDER_COUNT: usize = 5;
