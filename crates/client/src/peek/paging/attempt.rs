@@ -15,6 +15,7 @@ pub(in crate::peek) struct PageRoute(mpsc::Sender<PageResponse>);
 impl Route for PageRoute {
     type Request = PageRequest;
     type Response = PageResponse;
+    type Context = ();
 
     fn dispatch_responses(link: &Link<Self>, responses: impl Iterator<Item = PageResponse>) {
         for response in responses.filter(|response| !matches!(response.outcome, Outcome::Running)) {
