@@ -14,6 +14,7 @@ The other views move in each case, and the tool names the view at its timeout.
 waited only for a range of the pending generation, which answers no read.
 
 **Fix.** A leaving replica waits for its successors only if a read or an archive may need it. One that has not hydrated, or whose generation is pending without
-retained history, leaves once they are placed. A drain during a long first hydration therefore discards its progress.
+retained history, leaves once they are placed. A drain during a long first hydration therefore discards its progress. One that is stuck in a step leaves once all holds have
+passed its upper.
 
 **Test.** `a_drain_waits_neither_for_a_view_that_never_hydrates_nor_for_a_pending_generation`.

@@ -62,3 +62,9 @@ The optimizer itself cannot be interrupted, so a slow view delays the planning o
 ## Test of what is open
 
 An expected failure in `tests/known_issues`: `late_stages_give_one_partition.py`. It checks the number of partitions, not the 53200.
+
+## Small views no longer wait for large ones
+
+The views of a transaction are now planned smallest first, and definitions of up to 32 KiB have a planner thread of their own. What remains open is a large definition, which
+can itself take longer than DDL may wait. Closing that needs a view without a layout, or stages that the frontend plans. The script now checks that case, and
+`a_small_view_starts_with_its_partitions_behind_views_that_are_slow_to_plan` the fixed one.

@@ -69,3 +69,6 @@ The model has 1.5 times the capacity, a latency of 30 to 150 ms, and up to 250 m
 
 An idle view still counts beyond 600 ms, because a saturated source shows only in that way. With the idle views gone from the causes, ten saturated joins among 150 views
 would have been outliers, so four causes now always suffice. A saturated view with half a core of cost is overloaded, and its split does not wait for a limit to lower that cost.
+
+Workers first reported a moving average, which needs 300 ms to rise from idle. Thirty closed-loop writers committed 400 times before their limit started, which was 10 s of work.
+They now report each 100 ms alone. That took the model just below 0.8 again, so an estimate no longer decays below the write rate divided by the utilization.

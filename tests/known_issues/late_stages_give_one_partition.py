@@ -1,6 +1,6 @@
-"""A new view with `PARTITIONS = 2` must start with two partitions, also behind views whose stages take long to plan.
+"""A large new view with `PARTITIONS = 2` must start with two partitions, also behind views whose stages take long to plan.
 
-One transaction creates `SLOW_VIEW_COUNT` views with 4,900 conditions each, which `--control` omits, and then a small view.
+One transaction creates `SLOW_VIEW_COUNT` views with 4,900 conditions each, which `--control` omits, and then one more.
 """
 
 import sys
@@ -18,7 +18,7 @@ conditions = " AND ".join(f"dock + {offset} <> id" for offset in range(4900))
 connection.run_query("BEGIN")
 for index in range(0 if "--control" in sys.argv else SLOW_VIEW_COUNT):
     connection.run_query(DEFINITION.format(f"slow_{index}", f"{conditions} AND id <> {index}"))
-connection.run_query(DEFINITION.format("loads", "true"))
+connection.run_query(DEFINITION.format("loads", f"{conditions} AND id <> 1000000 + dock"))
 connection.run_query("COMMIT")
 # Each partition has one replica.
 partition_count = len(connection.run_query("SELECT * FROM tidemark.placements WHERE name = 'loads'"))

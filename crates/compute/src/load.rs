@@ -20,7 +20,7 @@ const HOT_SHARE_DIVISOR: u64 = 5;
 const MIN_HOT_SAMPLE_COUNT: u64 = 16;
 
 /// A lower utilization is reported as none.
-const MIN_REPORTED_PERCENT: u8 = 40;
+const MIN_REPORTED_PERCENT: u8 = 20;
 
 /// A route, and the columns that have its key in the rows of one source.
 pub(crate) type RoutedKey = (RouteId, Vec<usize>);
@@ -46,9 +46,8 @@ pub(crate) struct LoadMeter {
     key_counts: BTreeMap<(RouteId, u16), u64>,
     recent_change_count: u64,
     packer: KeyPacker,
-    /// The busy time at the last sample of the utilization, and the moving average of that.
+    /// The busy time at the last sample of the utilization.
     busy_time: Duration,
-    utilization: f64,
 }
 
 impl LoadMeter {
@@ -114,12 +113,12 @@ impl LoadMeter {
         }
     }
 
-    /// Returns the recent percentage of the time in which the partition had input to process, unless that is low. Its total
+    /// Returns the percentage of the time in which the partition had input to process, unless that is low. Its total
     /// `busy_time` was last sampled `elapsed` ago.
     pub fn sample_utilization(&mut self, busy_time: Duration, elapsed: Duration) -> Option<u8> {
         let added = busy_time.saturating_sub(std::mem::replace(&mut self.busy_time, busy_time));
-        self.utilization = self.utilization.midpoint(added.div_duration_f64(elapsed).min(1.0));
-        Some((100.0 * self.utilization) as u8).filter(|percent| *percent >= MIN_REPORTED_PERCENT)
+        Some((100.0 * added.div_duration_f64(elapsed).min(1.0)) as u8)
+            .filter(|percent| *percent >= MIN_REPORTED_PERCENT)
     }
 
     fn take_hot_keys(&mut self) -> Vec<(RouteId, u16)> {

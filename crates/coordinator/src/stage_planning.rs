@@ -1,7 +1,7 @@
 //! The planning of stages, which can take seconds and so never runs in the loop of cuts.
 //!
 //! A review of the layouts takes a finished plan from the [`PlanQueue`] or requests it there, and the [`StagePlanner`]
-//! handles one view at a time on another thread. A partitioned view that DDL creates or gives retained history needs a
+//! works on other threads. A partitioned view that DDL creates or gives retained history needs a
 //! generation in the same cut, so it is planned before that DDL is submitted.
 
 use std::collections::VecDeque;
@@ -20,6 +20,8 @@ pub type PlanStages = fn(&Catalog, &Item, &HotKeys) -> Option<PhysicalPlan>;
 const RESULT_TIMEOUT_MS: u64 = 10_000;
 /// The size of all waiting results with their definitions. It also bounds the stages in one command.
 const MAX_RESULT_BYTES: usize = 16 << 20;
+/// A definition of this size is planned within milliseconds, and does not wait for larger ones.
+const MAX_SMALL_DEFINITION_BYTES: usize = 32 << 10;
 
 /// The arguments of [`PlanStages`].
 pub(crate) struct PlanRequest {
@@ -99,7 +101,7 @@ impl PlanQueue {
     }
 }
 
-/// Returns a request for each view that needs stages in the cut that applies `operations` to `metadata`.
+/// Returns a request for each view that needs stages in the cut that applies `operations` to `metadata`, smallest first.
 /// `is_partitioned_view` tells whether a new view starts with several ranges.
 pub(crate) fn list_ddl_requests(
     metadata: &Metadata,
@@ -121,7 +123,9 @@ pub(crate) fn list_ddl_requests(
         };
         Some(PlanRequest { catalog: next.clone(), item: item.clone(), hot_keys })
     };
-    next.list_items().filter_map(build_request).collect()
+    let mut requests = Vec::from_iter(next.list_items().filter_map(build_request));
+    requests.sort_by_cached_key(|request| count_message_bytes(&request.item));
+    requests
 }
 
 fn may_need_stages(operation: &CatalogOp, is_partitioned_view: &impl Fn(&ItemKind) -> bool) -> bool {
@@ -134,20 +138,21 @@ fn may_need_stages(operation: &CatalogOp, is_partitioned_view: &impl Fn(&ItemKin
     }
 }
 
-/// Plans one view at a time, also across terms and after a caller has gone.
+/// Plans one small and one large view at a time, also across terms and after a caller has gone.
 pub(crate) struct StagePlanner {
     pub plan_stages: PlanStages,
-    lock: Arc<Mutex<()>>,
+    locks: [Arc<Mutex<()>>; 2],
 }
 
 impl StagePlanner {
     pub(crate) fn new(plan_stages: PlanStages) -> Self {
-        Self { plan_stages, lock: Arc::default() }
+        Self { plan_stages, locks: Default::default() }
     }
 
     pub(crate) async fn plan_view(&self, request: PlanRequest) -> PlanResult {
         let (item, hot_keys) = (request.item.clone(), request.hot_keys.clone());
-        let (plan_stages, guard) = (self.plan_stages, self.lock.clone().lock_owned().await);
+        let lock = &self.locks[usize::from(count_message_bytes(&item) > MAX_SMALL_DEFINITION_BYTES)];
+        let (plan_stages, guard) = (self.plan_stages, lock.clone().lock_owned().await);
         let planning = tidemark_runtime::task::spawn_blocking(move || {
             let _guard = guard;
             request.compute_result(plan_stages)

@@ -290,3 +290,16 @@ async fn retained_history_spans_generations() {
         assert_eq!(query_rows(&client, &format!("SELECT * FROM totals ORDER BY 1 AS OF {timestamp}")).await, expected);
     }
 }
+
+#[tokio::test]
+async fn a_small_view_starts_with_its_partitions_behind_views_that_are_slow_to_plan() {
+    let (_cluster, client) = start_cluster(&[]).await;
+    let conditions = Vec::from_iter((0..4900).map(|offset| format!("weight + {offset} <> id"))).join(" AND ");
+    query_rows(&client, "BEGIN").await;
+    for (index, condition) in std::iter::repeat_n(conditions.as_str(), 20).chain(["true"]).enumerate() {
+        let query = format!("SELECT weight, count(*) FROM scans WHERE {condition} AND id <> {index} GROUP BY 1");
+        query_rows(&client, &format!("CREATE MATERIALIZED VIEW view_{index} WITH (PARTITIONS = 2) AS {query}")).await;
+    }
+    query_rows(&client, "COMMIT").await;
+    assert_eq!(query_integer(&client, "SELECT count(*) FROM tidemark.placements WHERE name = 'view_20'").await, 2);
+}

@@ -53,7 +53,7 @@ impl Model {
         let (mut random, mut throttle, mut trace) = (StdRng::seed_from_u64(self.seed), Throttle::default(), Vec::new());
         let (mut written, mut row_counts, mut balance, mut noise) = (WriteTotals::default(), Vec::new(), 0.0, 1.0);
         let (mut processed_ms, mut step_upper_ms, mut step_row_count) = (0, 0, 0.0);
-        let (mut busy_ms, mut utilization_percent, mut added_latency_ms) = (0, 0, 0);
+        let (mut busy_ms, mut added_latency_ms) = (0, 0);
         for now_ms in 0..END_MS {
             let Self { load, speed, latency_ms, jitter_ms, .. } =
                 if OVERLOAD_MS.contains(&now_ms) { self } else { Self { load: self.normal_load, ..HEALTHY } };
@@ -73,7 +73,7 @@ impl Model {
             if now_ms % 100 == 0 {
                 noise = random.random_range(0.8..1.2);
                 added_latency_ms = if jitter_ms > 0 { random.random_range(0..jitter_ms) } else { 0 };
-                utilization_percent = std::mem::take(&mut busy_ms).midpoint(utilization_percent);
+                let utilization_percent = std::mem::take(&mut busy_ms);
                 let sample = Sample { now_ms, written, processed_ms, utilization_percent };
                 match paused_ms >= Some(1_200) && !self.has_heartbeats {
                     true => throttle.record_outage(written, now_ms),

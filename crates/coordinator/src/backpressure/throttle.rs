@@ -201,7 +201,14 @@ impl Throttle {
         let next = match self.measure_achieved_rate(now_ms) {
             None if limit.is_provisional && self.get_stall_ms(now_ms) < STALL_TIMEOUT_MS => return Some(limit),
             None if limit.is_provisional => None,
-            None => self.build_drain_limit(limit.capacity * (DECREASE_RATE * elapsed_seconds).exp(), limit.started_ms),
+            None => {
+                let utilization = f64::from(self.measure_utilization_percent(now_ms).max(1)) / 100.0;
+                let decreased_capacity = limit.capacity * (DECREASE_RATE * elapsed_seconds).exp();
+                // The utilization of a view says nothing about the capacity of its sources.
+                let is_queue_at_view = sample.get_delay_ms() <= get_tolerated_delay_ms(0);
+                let capacity = if is_queue_at_view { self.measure_write_rate(1000, now_ms) / utilization } else { 0.0 };
+                self.build_drain_limit(capacity.clamp(decreased_capacity, limit.capacity), limit.started_ms)
+            }
             Some(capacity) => self.build_drain_limit(capacity, limit.started_ms),
         };
         // The delay shows the effect of a limit only once the views have reached the writes that it has admitted.

@@ -178,6 +178,21 @@ fn a_drain_waits_neither_for_a_view_that_never_hydrates_nor_for_a_pending_genera
 }
 
 #[test]
+fn a_replica_in_an_endless_step_leaves_once_it_has_no_held_time() {
+    let (mut harness, workers) = start_with_views(2, &["docks"]);
+    let (partition, node) = *harness.list_replicas().first().unwrap();
+    for worker in workers {
+        let replica = FrontierException { upper: harness.state.last_cut, ..build_exception(partition, worker == node) };
+        harness.exceptions.insert(worker, vec![replica]);
+    }
+    harness.submit_request(ChangeRequest::Drain(harness.state.metadata.nodes[&node].name.clone()));
+    for (duration_ms, expected) in [(55_000, 1), (10_000, 0)] {
+        harness.run_with_loads(duration_ms, |_, id, _| build_load(id, 0));
+        assert_eq!(harness.count_replicas([node]), [expected]);
+    }
+}
+
+#[test]
 fn the_partitions_option_splits_an_overloaded_view_on_busy_workers() {
     let (mut harness, workers) = start_with_views(2, &["docks"]);
     harness.capacities.extend([(workers[0], build_capacity(0b1, 1000)), (workers[1], build_capacity(0b1, 650))]);

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_catalog::metadata::{Generation, Metadata};
 use tidemark_protocol::operation::{Cause, Subject, WaitReason};
 use tidemark_repr::{ClusterId, CollectionId, NodeId};
-use tidemark_timeline::Lane;
+use tidemark_timeline::{Compaction, Lane};
 
 pub(crate) use workers::ClusterWorkers;
 
@@ -33,6 +33,7 @@ const UNEVEN_DIVISOR: usize = 5;
 #[derive(Clone)]
 struct Placer<'a> {
     metadata: &'a Metadata,
+    compaction: &'a Compaction,
     /// The sum of the weights of each worker's replicas.
     loads: BTreeMap<NodeId, usize>,
     /// The same for generations that are being replaced. A new replica would hydrate slowly beside an overloaded one.
@@ -63,6 +64,7 @@ pub(crate) fn place_views(
     let Review { metadata, loads: reports, health, .. } = *review;
     let mut placer = Placer {
         metadata,
+        compaction: review.compaction,
         loads: BTreeMap::new(),
         outgoing_loads: BTreeMap::new(),
         range_counts: BTreeMap::new(),
@@ -329,7 +331,7 @@ impl Placer<'_> {
         // A replica that answers no read has nothing to hand over, however long its successors take.
         let has_successors = kept.iter().all(|node| current.contains(node));
         leaving.retain(|node| is_up(metadata, *node) && !range.is_stopped(*node, health));
-        leaving.retain(|node| !has_successors || range.is_readable(*node, health));
+        leaving.retain(|node| !has_successors || range.is_readable(*node, health, self.compaction));
         [leaving, kept].concat()
     }
 

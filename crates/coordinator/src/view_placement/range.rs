@@ -4,6 +4,7 @@ use tidemark_catalog::metadata::{Generation, Layout, LayoutChange, Metadata, Met
 use tidemark_catalog::{Item, MaterializedView};
 use tidemark_protocol::operation::{Cause, Subject};
 use tidemark_repr::{NodeId, PartitionId};
+use tidemark_timeline::Compaction;
 
 use super::ClusterWorkers;
 use crate::loads::{Cost, Period, ViewLoads};
@@ -54,10 +55,15 @@ impl Range<'_> {
         !self.is_stopped(node, health) && self.list_partitions().any(|id| health.find_upper(id, node).is_none())
     }
 
-    /// Returns whether a read or an archive may need its replica on `node`.
-    pub fn is_readable(&self, node: NodeId, health: &impl WorkerHealth) -> bool {
+    /// Returns whether its replica on `node` may have a time that a hold of `compaction` needs.
+    pub fn is_readable(&self, node: NodeId, health: &impl WorkerHealth, compaction: &Compaction) -> bool {
+        let first_held_time = compaction.get_since(self.item.id).min(compaction.find_oldest_global_hold());
+        let has_held_time = |id| {
+            !health.is_loading_snapshot(id, node)
+                && health.find_upper(id, node).is_none_or(|upper| upper >= first_held_time)
+        };
         (self.generation.valid_from.is_some() || self.item.get_retain_history_ms() > 0)
-            && !self.list_partitions().all(|id| health.is_loading_snapshot(id, node))
+            && self.list_partitions().any(has_held_time)
     }
 
     pub fn build_change(&self, nodes: Vec<NodeId>) -> MetadataChange {
