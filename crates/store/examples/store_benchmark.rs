@@ -1,6 +1,6 @@
 //! Measures the CPU time and the memory of the store, for tables, small views and keys with many rows.
 //!
-//! `cargo run --release -p tidemark-store --example store_benchmark [table|views|lists|multiset|queue]`
+//! `cargo run --release -p tidemark-store --example store_benchmark [table|views|lists|holds|multiset|queue]`
 
 use std::hint::black_box;
 use std::ops::{Bound, Range};
@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_repr::memory::measure_retained_bytes;
 use tidemark_repr::{Datum, Key, Row, RowBatch, Timestamp, UpdateBatch};
-use tidemark_store::{Change, KeyRange, Partition, Retention, ScanOrder, Selection};
+use tidemark_store::{Change, KeyRange, Laziness, Partition, Retention, ScanOrder, Selection};
 
 const ROW_COUNT: i64 = 1_000_000;
 /// The hottest key, and the distance between keys of successive ranks.
@@ -169,6 +169,28 @@ fn run_list_benchmarks() {
     run_list_benchmark("wide rows", 20, |id, key| Row::pack([id, key].into_iter().chain(1000..1039).map(Datum::Int)));
 }
 
+/// A snapshot is held after every cut of a small aggregate.
+fn run_hold_benchmark() {
+    const SNAPSHOT_COUNT: Timestamp = 4000;
+    const GROUP_COUNT: i64 = 2000;
+    let (store, mut random) = (Arc::new(Partition::new(vec![0], 0)), StdRng::seed_from_u64(1));
+    let (mut target, mut compaction_ns) = (Retention::default(), [0.0; 2]);
+    for time in 0..SNAPSHOT_COUNT {
+        let keys = (0..GROUP_COUNT).filter(|_| time == 0 || random.random_bool(0.015));
+        let rows = Vec::from_iter(keys.map(|key| Row::pack([key, time as i64].map(Datum::Int))));
+        store.apply_upserts(time, rows.iter().map(|row| Change::Upsert(row)));
+        store.advance_upper(time + 1);
+        (target.since, target.index_since) = (time, time);
+        target.snapshots.push(time);
+        let laziness = Laziness { reviewed_snapshot_count: (time % 2 == 1).then_some(64), ..Laziness::default() };
+        compaction_ns[time as usize % 2] += measure_thread_ns(|| store.compact_lazily(&target, laziness));
+    }
+    print_cost("holds, compaction that reviews all", compaction_ns[0], SNAPSHOT_COUNT as usize / 2);
+    print_cost("holds, compaction that reviews 64", compaction_ns[1], SNAPSHOT_COUNT as usize / 2);
+    let scan_ns = (0..SNAPSHOT_COUNT).step_by(400).map(|time| measure_scan_ns(&store, time, Selection::All)).sum();
+    print_cost("holds, scan of a snapshot", scan_ns, 10 * GROUP_COUNT as usize);
+}
+
 /// Each cut changes a few groups of many small aggregates, so their structures are outside the cache.
 fn run_view_benchmark() {
     const VIEW_COUNT: usize = 450;
@@ -265,10 +287,11 @@ fn run_queue_benchmark() {
 
 fn main() {
     let selected_names: Vec<_> = std::env::args().skip(1).collect();
-    let benchmarks: [(&str, fn()); 5] = [
+    let benchmarks: [(&str, fn()); 6] = [
         ("table", run_table_benchmark),
         ("views", run_view_benchmark),
         ("lists", run_list_benchmarks),
+        ("holds", run_hold_benchmark),
         ("multiset", || run_multiset_benchmark(ROW_COUNT)),
         ("queue", run_queue_benchmark),
     ];

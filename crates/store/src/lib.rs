@@ -70,7 +70,7 @@ mod version;
 mod version_page;
 
 pub use lookup::prefetch_lookups;
-pub use partition::{Change, Changes, Partition, PartitionStats, ReadError};
+pub use partition::{Change, Changes, Laziness, Partition, PartitionStats, ReadError};
 pub use pinned_versions::SnapshotBytes;
 pub use scan::Scan;
 pub use selection::{Columns, KeyRange, ScanOrder, Selection};

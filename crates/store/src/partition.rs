@@ -85,6 +85,15 @@ impl PartitionStats {
     }
 }
 
+/// What [`Partition::compact_lazily`] leaves to a later compaction.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Laziness {
+    /// It keeps all versions after a reviewed snapshot or scan that is less than this below the index's since.
+    pub pin_delay_ms: u64,
+    /// It releases none but this many of the latest snapshots, so that its cost does not depend on the others.
+    pub reviewed_snapshot_count: Option<usize>,
+}
+
 pub(crate) struct State {
     pub table: Table,
     pub changelog: Changelog,
@@ -395,7 +404,7 @@ impl Partition {
         let mut step = ReadStep {
             table: &state.table,
             horizon: state.table.find_horizon(timestamp),
-            entry_budget: entry_limit,
+            entry_budget: entry_limit.div_ceil(state.table.get_entry_cost(timestamp)),
             byte_budget: STEP_BYTES,
             visit,
         };
@@ -453,25 +462,28 @@ impl Partition {
     /// Frees the history that `target` and the running scans do not need. The work is proportional to
     /// the number of changes that leave the retained history.
     pub fn compact(&self, target: &Retention) {
-        self.compact_with_pin_delay(target, 0);
+        self.compact_lazily(target, Laziness::default());
     }
 
-    /// Like [`Partition::compact`], but keeps all versions after a snapshot or a scan that is less than
-    /// `pin_delay_ms` below the index's since. That trades memory for time, and changes no answer.
-    pub fn compact_with_pin_delay(&self, target: &Retention, pin_delay_ms: u64) {
+    /// Like [`Partition::compact`], but keeps some history for longer. That trades memory for time, and changes no answer.
+    pub fn compact_lazily(&self, target: &Retention, laziness: Laziness) {
         let _exclusive = self.compaction_lock.lock();
         let mut state = self.state.write();
-        state.retention.advance(target, self.get_upper());
-        let Retention { since, index_since, mut snapshots } = state.retention.clone();
-        state.errors.compact(index_since, &snapshots);
-        snapshots.extend(self.pins.lock().iter());
+        let State { retention, errors, changelog, .. } = &mut *state;
+        let last_kept = laziness.reviewed_snapshot_count.and_then(|count| retention.snapshots.iter().nth_back(count));
+        let reviewed_from = last_kept.map_or(0, |time| time + 1);
+        retention.advance(target, self.get_upper(), reviewed_from);
+        let index_since = retention.index_since;
+        errors.compact(index_since, &retention.snapshots);
+        let mut snapshots = retention.get_snapshots_from(reviewed_from).to_vec();
+        snapshots.extend(self.pins.lock().iter().filter(|time| **time >= reviewed_from));
         snapshots.sort_unstable();
-        let truncated_batches = state.changelog.truncate(since);
+        let truncated_batches = changelog.truncate(retention.since);
         // Pinning copies nearly every expiring version, which is wasted on a snapshot that ends soon.
-        let young_snapshot = snapshots.iter().find(|time| time.saturating_add(pin_delay_ms) > index_since);
+        let young_snapshot = snapshots.iter().find(|time| time.saturating_add(laziness.pin_delay_ms) > index_since);
         let expiry_time = young_snapshot.map_or(index_since, |time| index_since.min(*time));
         let _scope = self.row_memory.enter();
-        state.table.start_collection(expiry_time, &snapshots);
+        state.table.start_collection(expiry_time, reviewed_from, &snapshots);
         while state.table.collect_garbage() {
             RwLockWriteGuard::bump(&mut state);
         }

@@ -5,6 +5,11 @@
 //!
 //! Invariant: if a slot existed at a held snapshot, its first change after that snapshot has expired, and no later snapshot
 //! precedes that change, then the snapshot's segment has the slot's version, even if that is a deletion.
+//!
+//! A slot's versions form a chain from later segments to earlier ones. An ordered set names a sample of them, from which a read
+//! joins the chain near its snapshot. Its cost therefore does not grow with the number of snapshots.
+
+use std::collections::BTreeSet;
 
 use tidemark_repr::Timestamp;
 use tidemark_repr::memory::{MemoryAccount, MemoryKind};
@@ -12,6 +17,9 @@ use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 use crate::hash_index::{HashIndex, spread_bits};
 use crate::version::{Sequence, Slot, Version};
 use crate::version_page::{PAGE_RECORD_COUNT, VersionPage};
+
+/// One in this many records is sampled, which is also the mean number of segments that a read probes.
+const SAMPLE_INTERVAL: u64 = 8;
 
 /// The memory that a partition keeps for one held snapshot or running scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +50,10 @@ fn hash_slot(slot: Slot) -> u64 {
     spread_bits(slot.into())
 }
 
+fn is_sampled(slot: Slot, horizon: Sequence) -> bool {
+    spread_bits(hash_slot(slot) ^ horizon).is_multiple_of(SAMPLE_INTERVAL)
+}
+
 fn get_record(pages: &[VersionPage], position: u32) -> &[u8] {
     pages[position as usize / PAGE_RECORD_COUNT].get_record(position as usize % PAGE_RECORD_COUNT)
 }
@@ -57,7 +69,10 @@ impl Segment {
         })
     }
 
-    fn push_record(&mut self, slot: Slot, record: &[u8]) {
+    fn push_record(&mut self, slot: Slot, record: &[u8], samples: Option<&mut BTreeSet<(Slot, Sequence)>>) {
+        if let Some(samples) = samples.filter(|_| is_sampled(slot, self.horizon)) {
+            samples.insert((slot, self.horizon));
+        }
         if self.pages.last().is_none_or(VersionPage::is_full) {
             self.pages.last_mut().into_iter().for_each(VersionPage::shrink_to_fit);
             self.pages.push(VersionPage::default());
@@ -110,6 +125,9 @@ pub(crate) struct PinnedVersions {
     copied_record_count: u32,
     /// The pages of a segment that no read finds any more.
     removed_pages: Vec<VersionPage>,
+    removed_horizon: Sequence,
+    /// The slot and the segment of some records. A record whose version no earlier segment can precede is not needed.
+    samples: BTreeSet<(Slot, Sequence)>,
 }
 
 impl PinnedVersions {
@@ -121,6 +139,8 @@ impl PinnedVersions {
             checked_segment_count: 0,
             copied_record_count: 0,
             removed_pages: Vec::new(),
+            removed_horizon: 0,
+            samples: BTreeSet::new(),
         }
     }
 
@@ -130,9 +150,11 @@ impl PinnedVersions {
         Some(self.snapshots[index].1)
     }
 
-    /// Returns how many of the first held snapshots are also the first of `timestamps`.
-    pub fn count_unchanged_snapshots(&self, timestamps: &[Timestamp]) -> usize {
-        self.snapshots.iter().zip(timestamps).take_while(|((held, _), timestamp)| held == *timestamp).count()
+    /// Returns the number of held snapshots before `reviewed_from`, and how many of the next are the first of `timestamps`.
+    pub fn count_unchanged_snapshots(&self, reviewed_from: Timestamp, timestamps: &[Timestamp]) -> (usize, usize) {
+        let kept_count = self.snapshots.partition_point(|(time, _)| *time < reviewed_from);
+        let pairs = self.snapshots[kept_count..].iter().zip(timestamps);
+        (kept_count, pairs.take_while(|((held, _), timestamp)| held == *timestamp).count())
     }
 
     /// Replaces the held snapshots after the first `unchanged_count`. Only their segments are examined again, so leaked
@@ -160,8 +182,17 @@ impl PinnedVersions {
     }
 
     /// Returns the version of `slot` in the segment of the held `horizon`. A key that changes often has it there.
-    pub fn find_own_version(&self, slot: Slot, horizon: Sequence) -> Option<Version<'_>> {
+    fn find_own_version(&self, slot: Slot, horizon: Sequence) -> Option<Version<'_>> {
         self.get_segments_before(horizon).last().filter(|segment| segment.horizon == horizon)?.find_version(slot)
+    }
+
+    /// Returns the version of `slot` at the held `horizon`, if it is in that segment or precedes a sampled record.
+    pub fn find_sampled_version(&self, slot: Slot, horizon: Sequence) -> Option<Version<'_>> {
+        self.find_own_version(slot, horizon).or_else(|| {
+            let (_, later_horizon) = self.samples.range((slot, horizon)..=(slot, Sequence::MAX)).next()?;
+            let later = self.find_own_version(slot, *later_horizon)?;
+            if later.begin < horizon { Some(later) } else { self.find_version(slot, horizon, later.begin) }
+        })
     }
 
     /// Returns the version of `slot` at the held `horizon`. `end` is the slot's last expired change, and not below `horizon`.
@@ -216,7 +247,8 @@ impl PinnedVersions {
         {
             let _scope = self.memory.enter();
             let index = Self::ensure_segment(&mut self.segments, horizon);
-            self.segments[index].push_record(version.slot, record);
+            let has_long_chain = index > SAMPLE_INTERVAL as usize && version.begin >= self.segments[0].horizon;
+            self.segments[index].push_record(version.slot, record, has_long_chain.then_some(&mut self.samples));
             self.checked_segment_count = self.checked_segment_count.min(index);
         }
     }
@@ -224,6 +256,10 @@ impl PinnedVersions {
     /// Does one page's worth of removing the segments of released snapshots, and of measuring the others.
     pub fn advance_release(&mut self) -> Release {
         if let Some(page) = self.removed_pages.pop() {
+            let slots = (0..page.get_record_count()).map(|index| Version::decode(page.get_record(index)).slot);
+            for slot in slots.filter(|slot| is_sampled(*slot, self.removed_horizon)) {
+                self.samples.remove(&(slot, self.removed_horizon));
+            }
             return Release::Removed(page);
         }
         while let Some(segment) = self.segments.get(self.checked_segment_count) {
@@ -240,6 +276,9 @@ impl PinnedVersions {
             self.checked_segment_count += 1;
         }
         self.removed_pages = Vec::new();
+        if self.samples.is_empty() {
+            self.samples = BTreeSet::new();
+        }
         if self.segments.len() * 4 < self.segments.capacity() {
             self.segments.shrink_to_fit();
         }
@@ -253,7 +292,7 @@ impl PinnedVersions {
         let (released_horizon, record_count) = (released.horizon, released.get_record_count());
         let Some(earlier_horizon) = earlier_horizon.filter(|_| self.copied_record_count < record_count) else {
             self.removed_pages = self.segments.remove(self.checked_segment_count).pages;
-            self.copied_record_count = 0;
+            (self.removed_horizon, self.copied_record_count) = (released_horizon, 0);
             self.checked_segment_count = self.checked_segment_count.saturating_sub(1);
             return;
         };
@@ -271,7 +310,11 @@ impl PinnedVersions {
             let slot = Version::decode(record).slot;
             // It is there already if an earlier compaction stopped halfway.
             if earlier.find_version(slot).is_none() {
-                earlier.push_record(slot, record);
+                earlier.push_record(
+                    slot,
+                    record,
+                    (earlier_index > SAMPLE_INTERVAL as usize).then_some(&mut self.samples),
+                );
             }
         }
     }

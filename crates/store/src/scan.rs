@@ -29,6 +29,7 @@ pub struct Scan<P: Deref<Target = Partition> = Arc<Partition>> {
     /// The pinned time at which the indexes are read.
     index_timestamp: Timestamp,
     horizon: Sequence,
+    entry_cost: usize,
     selection: Selection,
     errors: Vec<(SqlError, Diff)>,
     /// The batches between the requested time and `index_timestamp` that are not in `corrections` yet.
@@ -55,6 +56,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         let cursor = Cursor::new(&state.table, &selection);
         let undo_batches: Vec<_> = state.changelog.iter_between(timestamp, index_timestamp + 1).cloned().collect();
         let mut errors = state.errors.get_errors(index_timestamp);
+        let entry_cost = state.table.get_entry_cost(index_timestamp);
         drop(state);
         for (error, diff) in undo_batches.iter().flat_map(|logged| &logged.batch.errors) {
             add_error(&mut errors, error, -diff);
@@ -68,6 +70,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         };
         Ok(Self {
             key_hash,
+            entry_cost,
             partition,
             index_timestamp,
             horizon,
@@ -159,7 +162,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             let remaining_count = self.undo_batches.len() - self.count_quick_batches().max(1);
             self.undo_batches.split_off(remaining_count).iter().for_each(|logged| self.undo_batch(logged));
         } else if self.cursor.is_some() {
-            self.read_index(entry_limit, &mut rows);
+            self.read_index(entry_limit.div_ceil(self.entry_cost), &mut rows);
         } else if self.deferred_rows.is_empty() {
             return None;
         } else {

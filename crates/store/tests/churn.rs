@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use tidemark_repr::{Datum, Diff, Key, Row, Timestamp, UpdateBatch};
-use tidemark_store::{KeyRange, Partition, Retention, Scan, ScanOrder, Selection};
+use tidemark_store::{KeyRange, Laziness, Partition, Retention, Scan, ScanOrder, Selection};
 
 const STEP_COUNT: Timestamp = 120;
 /// The partition grows for this many steps, and then shrinks for as many.
@@ -72,7 +72,9 @@ impl Simulation {
             .retain(|held, _| *held >= since || self.random.random_bool(if held % 3 == 0 { 0.95 } else { 0.5 }));
         let snapshots = self.contents.range(..since).map(|(time, _)| *time).collect();
         let retention = Retention { since, index_since: since, snapshots };
-        self.partition.compact_with_pin_delay(&retention, self.random.random_range(0..4));
+        let (pin_delay_ms, reviewed_snapshot_count) =
+            (self.random.random_range(0..4), self.random.random_bool(0.7).then_some(2));
+        self.partition.compact_lazily(&retention, Laziness { pin_delay_ms, reviewed_snapshot_count });
     }
 
     fn start_scan(&mut self) {
@@ -152,4 +154,38 @@ fn scans_match_copies_of_the_contents_and_nothing_outlives_its_readers() {
             "seed {seed}"
         );
     }
+}
+
+/// Keys change at different rates, so reads start from sampled records near to and far from their snapshots.
+#[test]
+fn hundreds_of_snapshots_stay_exact_while_others_are_released() {
+    let (partition, mut random) = (Partition::new(vec![0], 0), StdRng::seed_from_u64(0));
+    let (mut rows, mut contents) = (BTreeMap::new(), BTreeMap::new());
+    for time in 0..600 {
+        let mut updates = Vec::new();
+        for key in 1..60 {
+            if random.random_ratio(1, key) {
+                updates.extend(rows.remove(&key).map(|row| (row, -1)));
+                let row = random.random_bool(0.8).then(|| Row::pack([key.into(), time as i64].map(Datum::Int)));
+                updates.extend(row.clone().map(|row| (row, 1)));
+                rows.extend(row.map(|row| (key, row)));
+            }
+        }
+        partition.append(UpdateBatch::new(time, updates.into_iter().collect()));
+        partition.advance_upper(time + 1);
+        contents.retain(|_, _| random.random_bool(0.998));
+        contents.insert(time, BTreeMap::from_iter(rows.values().map(|row| (row.clone(), 1))));
+        let retention = Retention { since: time, index_since: time, snapshots: contents.keys().copied().collect() };
+        let reviewed_snapshot_count = (time % 7 != 0).then_some(5);
+        partition.compact_lazily(&retention, Laziness { reviewed_snapshot_count, ..Laziness::default() });
+        for (time, expected) in contents.iter().filter(|_| random.random_bool(0.05)) {
+            let mut actual = BTreeMap::new();
+            partition
+                .read(*time, &Selection::All, |row, count| *actual.entry(row.to_row()).or_default() += count)
+                .unwrap();
+            assert_eq!(actual, *expected, "at {time}");
+        }
+    }
+    partition.compact(&Retention { since: 600, index_since: 600, snapshots: Vec::new() });
+    assert_eq!(partition.get_stats().get_history_bytes(), 0);
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tidemark_repr::{Datum, Diff, Key, Row, RowBatch, SqlError, Timestamp, UpdateBatch};
-use tidemark_store::{Change, KeyRange, Partition, ReadError, Retention, Scan, ScanOrder, Selection};
+use tidemark_store::{Change, KeyRange, Laziness, Partition, ReadError, Retention, Scan, ScanOrder, Selection};
 
 type Values = [i64; 3];
 type Contents = BTreeMap<Values, Diff>;
@@ -252,7 +252,8 @@ impl Simulation {
         let snapshots =
             (self.upper - 24..self.upper).filter(|time| time % 5 == 0 && self.random.random_bool(0.95)).collect();
         let target = Retention { since: self.draw_time() - 6, index_since: self.draw_time(), snapshots };
-        self.partition.compact_with_pin_delay(&target, self.random.random_range(0..3) * 4);
+        let pin_delay_ms = self.random.random_range(0..3) * 4;
+        self.partition.compact_lazily(&target, Laziness { pin_delay_ms, ..Laziness::default() });
         let latest = self.upper - 1;
         self.since = self.since.max(target.since.min(latest));
         self.readable_times.retain(|time| *time >= target.index_since.min(latest) || target.snapshots.contains(time));

@@ -132,15 +132,26 @@ impl Retention {
         timestamp >= self.index_since || self.snapshots.binary_search(&timestamp).is_ok()
     }
 
-    /// Moves towards `target`. No time becomes readable again, and `upper - 1` stays readable.
-    pub fn advance(&mut self, target: &Retention, upper: Timestamp) {
+    /// Returns the snapshots at or after `timestamp`.
+    pub fn get_snapshots_from(&self, timestamp: Timestamp) -> &[Timestamp] {
+        &self.snapshots[self.snapshots.partition_point(|time| *time < timestamp)..]
+    }
+
+    /// Moves towards `target`. No time becomes readable again, and `upper - 1` stays readable. The snapshots before
+    /// `reviewed_from`, which must not exceed `index_since`, all stay and cost no time.
+    pub fn advance(&mut self, target: &Retention, upper: Timestamp, reviewed_from: Timestamp) {
+        assert!(reviewed_from <= self.index_since);
         let latest = upper.saturating_sub(1);
         let index_since = self.index_since.max(target.index_since.min(latest));
         let is_kept = |time: &Timestamp| *time < index_since && self.is_index_readable(*time);
-        let covered = self.snapshots.iter().filter(|time| **time >= target.index_since);
-        self.snapshots = target.snapshots.iter().chain(covered).copied().filter(is_kept).collect();
-        self.snapshots.sort_unstable();
-        self.snapshots.dedup();
+        let covered = self.get_snapshots_from(reviewed_from.max(target.index_since));
+        let mut reviewed =
+            Vec::from_iter(target.get_snapshots_from(reviewed_from).iter().chain(covered).copied().filter(is_kept));
+        reviewed.sort_unstable();
+        reviewed.dedup();
+        self.snapshots.truncate(self.snapshots.len() - self.get_snapshots_from(reviewed_from).len());
+        self.snapshots.extend(reviewed);
+        self.snapshots.shrink_to(2 * self.snapshots.len());
         self.index_since = index_since;
         self.since = self.since.max(target.since.min(latest));
     }
@@ -205,6 +216,16 @@ impl Compaction {
     pub fn list_holds(&self, partition: PartitionId) -> impl Iterator<Item = Hold> {
         let holds = self.list_named_holds(None).chain(self.list_named_holds(Some(partition.collection)));
         holds.filter(move |hold| applies_to_partition(hold.kind, partition))
+    }
+
+    /// Like [`Self::list_holds`], without the holds of single times, of which there can be thousands.
+    pub fn list_interval_holds(&self, partition: PartitionId) -> impl Iterator<Item = Hold> {
+        self.list_range_holds(partition.collection).filter(move |hold| applies_to_partition(hold.kind, partition))
+    }
+
+    /// Lists the times of the snapshot holds, ascending. They apply to every partition that is no copy.
+    pub fn list_snapshot_times(&self) -> impl Iterator<Item = Timestamp> {
+        self.list_named_holds(None).filter(|hold| hold.kind == HoldKind::Snapshot).map(|hold| hold.timestamp)
     }
 
     /// Returns the time of the hold of `kind` that names `collection`.

@@ -5,10 +5,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tidemark_catalog::Catalog;
+use tidemark_repr::hash::HashMap;
 use tidemark_repr::{PartitionId, Timestamp, work};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, MAINTENANCE_INTERVAL};
-use tidemark_timeline::{Compaction, HoldKind};
+use tidemark_store::Laziness;
+use tidemark_timeline::{Compaction, HoldKind, Retention};
 use tokio::time::Instant;
 
 use super::budget::HistoryUsage;
@@ -20,6 +22,11 @@ use crate::history::{FilePurpose, FileRetention};
 const INDEX_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Slow transactions and checkpoints mostly end within this time, and then pin no version.
 const PIN_DELAY_MS: u64 = 5_000;
+/// Each round reviews this many of a replica's latest snapshots. It reviews all of them so seldom that this is also their mean
+/// per round, so thousands of holds cost no more than a hundred, and the end of an old one takes effect some seconds later.
+const REVIEWED_SNAPSHOT_COUNT: usize = 64;
+/// A round compacts about this many of the replicas that have no history. That only advances their since.
+const QUIET_REPLICA_COUNT: usize = 256;
 const INDEX_BUILD_ENTRY_COUNT: usize = 4096;
 /// Besides the checkpoint that it has, a log needs space for a second one, for as much log again, and for segments.
 const LOG_RESERVE_FACTOR: u64 = 3;
@@ -101,6 +108,9 @@ struct Maintenance {
     /// The changes that replicas had when they were registered, as after a long replay, while those exceed the budget.
     /// They are no sign of a slow disk.
     tolerated_bytes: usize,
+    round_count: usize,
+    /// The written timestamp and the size of each replica whose last compaction has left no history.
+    quiet_replicas: HashMap<PartitionId, (Timestamp, usize)>,
 }
 
 impl Maintenance {
@@ -122,7 +132,7 @@ impl Maintenance {
         host.is_history_full.store(is_backlog_full || is_disk_full, Ordering::Relaxed);
         let mut building: Vec<_> = replicas.iter().collect();
         loop {
-            building.retain(|replica| !replica.store.build_indexes(INDEX_BUILD_ENTRY_COUNT));
+            building.retain(|replica| !replica.build_indexes(INDEX_BUILD_ENTRY_COUNT));
             if building.is_empty() || Instant::now() >= deadline {
                 break;
             }
@@ -151,10 +161,33 @@ impl Maintenance {
         let pin_delay_ms = if has_excess_versions { 0 } else { PIN_DELAY_MS };
         let mut usage = HistoryUsage { budget_bytes: host.config.history_budget_bytes, ..HistoryUsage::default() };
         let mut live_bytes = 0;
-        for replica in replicas {
+        let mut target = Retention { snapshots: compaction.list_snapshot_times().collect(), ..Retention::default() };
+        let review_interval = 1 + target.snapshots.len() / REVIEWED_SNAPSHOT_COUNT;
+        let quiet_interval = 1 + self.quiet_replicas.len() / QUIET_REPLICA_COUNT;
+        if self.quiet_replicas.len() > replicas.len() {
+            self.quiet_replicas.clear();
+        }
+        self.round_count += 1;
+        for (phase, replica) in (self.round_count..).zip(replicas) {
+            let written_timestamp = replica.store.get_written_timestamp();
+            if let Some((_, byte_count)) =
+                self.quiet_replicas.get(&replica.id).filter(|(time, _)| *time == written_timestamp)
+                && !phase.is_multiple_of(quiet_interval)
+            {
+                live_bytes += byte_count;
+                continue;
+            }
             replica.remove_cancelled_waiters();
-            replica.store.compact_with_pin_delay(&replica.build_retention(compaction), pin_delay_ms);
+            let intervals = replica.build_interval_retention(compaction);
+            (target.since, target.index_since) = (intervals.since, intervals.index_since);
+            let reviewed_snapshot_count = (!phase.is_multiple_of(review_interval)).then_some(REVIEWED_SNAPSHOT_COUNT);
+            let laziness = Laziness { pin_delay_ms, reviewed_snapshot_count };
+            replica.store.compact_lazily(if replica.id.is_copy() { &intervals } else { &target }, laziness);
             let stats = replica.store.get_stats();
+            match stats.get_history_bytes() == 0 && written_timestamp < intervals.since {
+                true => self.quiet_replicas.insert(replica.id, (written_timestamp, stats.live_bytes)),
+                false => self.quiet_replicas.remove(&replica.id),
+            };
             live_bytes += stats.live_bytes;
             usage.changelog_bytes += stats.changelog_bytes;
             usage.version_bytes += stats.version_bytes;

@@ -86,6 +86,8 @@ pub(crate) struct Replica {
     /// Set once a read would have used an ordered index on the primary key, which most never need.
     needs_key_index: AtomicBool,
     has_key_index: AtomicBool,
+    /// False from each update of the indexes until they are built.
+    has_complete_indexes: AtomicBool,
     waiters: Mutex<Waiters>,
     fanout: Mutex<Fanout>,
     /// The upper below which the fan-out has read the changelog.
@@ -113,6 +115,7 @@ impl Replica {
             evicted_since: AtomicU64::new(0),
             needs_key_index: AtomicBool::new(false),
             has_key_index: AtomicBool::new(false),
+            has_complete_indexes: AtomicBool::new(false),
             waiters: Mutex::default(),
             fanout: Mutex::default(),
             has_closed_streams: AtomicBool::new(false),
@@ -226,7 +229,14 @@ impl Replica {
 
     /// Returns what the store should keep under the holds of `compaction` and of the streams.
     pub fn build_retention(&self, compaction: &Compaction) -> Retention {
-        let mut retention = Retention::from_holds(compaction.list_holds(self.id).chain(self.find_stream_hold()));
+        let snapshots = compaction.list_snapshot_times().filter(|_| !self.id.is_copy()).collect();
+        Retention { snapshots, ..self.build_interval_retention(compaction) }
+    }
+
+    /// Like [`Self::build_retention`], without snapshots.
+    pub fn build_interval_retention(&self, compaction: &Compaction) -> Retention {
+        let mut retention =
+            Retention::from_holds(compaction.list_interval_holds(self.id).chain(self.find_stream_hold()));
         let idle_upper = self.waiters.lock().shared_upper.as_ref().map(|_| self.store.get_upper());
         let last_streamed = idle_upper.unwrap_or(self.streamed_upper.load(Ordering::Acquire)).saturating_sub(1);
         retention.since = retention.since.max(self.get_evicted_since()).min(last_streamed);
@@ -316,6 +326,14 @@ impl Replica {
             self.has_key_index.store(true, Ordering::Relaxed);
         }
         self.store.set_indexes(&column_lists);
+        self.has_complete_indexes.store(false, Ordering::Relaxed);
+    }
+
+    /// See [`Partition::build_indexes`]. It must not run concurrently with [`Self::update_indexes`].
+    pub fn build_indexes(&self, entry_limit: usize) -> bool {
+        let is_complete = self.has_complete_indexes.load(Ordering::Relaxed) || self.store.build_indexes(entry_limit);
+        self.has_complete_indexes.store(is_complete, Ordering::Relaxed);
+        is_complete
     }
 
     pub fn get_status(&self, node: NodeId, history: &HistoryDirectory) -> PartitionStatus {

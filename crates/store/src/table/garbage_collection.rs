@@ -46,12 +46,12 @@ impl Cleanup<'_> {
 
 impl Table {
     /// Prepares to remove the versions that no time from `expiry_time` onwards and none of the ascending `snapshots` can see.
-    /// All those times must be readable.
-    pub fn start_collection(&mut self, expiry_time: Timestamp, snapshots: &[Timestamp]) {
-        let unchanged_count = self.pinned.count_unchanged_snapshots(snapshots);
+    /// All those times must be readable. The snapshots before `reviewed_from` stay, and are not in `snapshots`.
+    pub fn start_collection(&mut self, expiry_time: Timestamp, reviewed_from: Timestamp, snapshots: &[Timestamp]) {
+        let (kept_count, unchanged_count) = self.pinned.count_unchanged_snapshots(reviewed_from, snapshots);
         let later_snapshots: Vec<_> =
             snapshots[unchanged_count..].iter().map(|time| (*time, self.find_horizon(*time))).collect();
-        self.pinned.replace_snapshots(unchanged_count, &later_snapshots);
+        self.pinned.replace_snapshots(kept_count + unchanged_count, &later_snapshots);
         self.expiry_time = self.expiry_time.max(expiry_time);
         self.expiry_horizon = self.undo_log.find_horizon(self.expiry_time);
         self.undo_log.forget_times(self.expiry_time);

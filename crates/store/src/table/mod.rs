@@ -19,6 +19,9 @@ use crate::pinned_versions::{PinnedVersions, SnapshotBytes};
 use crate::undo_log::UndoLog;
 use crate::version::{Sequence, Version};
 
+/// A pinned version takes several dependent cache misses, where a current one is prefetched.
+const PINNED_ENTRY_COST: usize = 8;
+
 /// The rows and the indexes are charged to the account that the caller has entered.
 pub(crate) struct Table {
     pub rows: CurrentRows,
@@ -103,6 +106,12 @@ impl Table {
         held_horizon.unwrap_or_else(|| self.undo_log.find_horizon(timestamp))
     }
 
+    /// Returns about how many times longer an entry takes to read at `timestamp` than at the present.
+    #[inline]
+    pub fn get_entry_cost(&self, timestamp: Timestamp) -> usize {
+        if timestamp < self.expiry_time.min(self.written_timestamp) { PINNED_ENTRY_COST } else { 1 }
+    }
+
     /// Returns the version that `horizon` sees in the slot of `current`, unless the slot has no row then.
     #[inline(always)]
     pub fn find_visible_version<'a>(&'a self, current: Version<'a>, horizon: Sequence) -> Option<Version<'a>> {
@@ -111,9 +120,9 @@ impl Table {
     }
 
     fn find_old_version(&self, current: &Version<'_>, horizon: Sequence) -> Option<Version<'_>> {
-        // The chain of a hot key is long, so a horizon that precedes all of it tries its own segment first.
+        // The chain of a hot key is long, so a horizon that precedes all of it tries the pinned versions first.
         if horizon < self.undo_log.get_live_range().start
-            && let Some(version) = self.pinned.find_own_version(current.slot, horizon)
+            && let Some(version) = self.pinned.find_sampled_version(current.slot, horizon)
         {
             return Some(version);
         }
