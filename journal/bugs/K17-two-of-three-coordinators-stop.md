@@ -1,6 +1,6 @@
 # K17: one dead coordinator and one restart stop the deployment
 
-**Open. Found by** the fault tests.
+**Fixed, except within 2 s of the first failure. Found by** the fault tests.
 
 **How it shows.** Two of three coordinators run, and no write commits until the third returns or an operator overrides the wait.
 
@@ -21,4 +21,8 @@ would make the ingest workers voters of the coordinators' group, and stop the de
 
 Since K3, the ingest workers refuse an override on an old disk before a frontend starts.
 
-**Test.** An expected failure in `tests/known_issues`: `known_faults.py`.
+**Fix.** The proof assumes a fixed membership. The survivors now [remove the dead one from the voters](../decisions/coordinator-membership.md). A restart before that
+commit still waits, as the proof requires; the docs list it as a limit.
+
+**Tests.** `fencing::coordinator_membership`, and the faults `RestartWithoutVoter` and `DuplicateWithoutVoter`. The script of the known issue restarted the second
+coordinator at once, so it was deleted instead of converted.

@@ -195,6 +195,9 @@ pub struct Metadata {
     /// The nodes of which a majority stores a cut before its publication.
     #[serde(default)]
     pub witnesses: Arc<WitnessSet>,
+    /// The number of coordinators, voters or not. It only grows, and the first cut of this format sets it.
+    #[serde(default)]
+    pub coordinator_count: usize,
 }
 
 /// One change to the [`Metadata`].
@@ -220,6 +223,8 @@ pub enum MetadataChange {
     ChangeLayout(CollectionId, LayoutChange),
     /// Begins or ends a change of the witnesses.
     SetWitnesses(WitnessSet),
+    /// Records the first coordinators, or adds one.
+    SetCoordinatorCount(usize),
 }
 
 /// The changes that lead from the previous metadata version to `version`.
@@ -257,6 +262,7 @@ impl Metadata {
                 Arc::make_mut(&mut self.copies).remove(collection);
             }
             MetadataChange::SetServingRanges(ranges) => self.serving_ranges = Arc::new(ranges.clone()),
+            MetadataChange::SetCoordinatorCount(count) => self.coordinator_count = *count,
             MetadataChange::SetWitnesses(set) => self.witnesses = Arc::new(set.clone()),
             MetadataChange::SetLog(log, descriptor) => {
                 Arc::make_mut(&mut self.logs).insert(*log, descriptor.clone());

@@ -23,7 +23,9 @@ use tidemark_runtime::{DeploymentIdentity, Network};
 
 pub use admission::{WriteAdmission, WritePermit};
 pub use cluster::{ClusterView, Fallbacks};
-pub use control::{ControlClient, ControlConfig, FeedHub, OracleClient, ReadCoordinator, ReadSnapshot};
+pub use control::{
+    ControlClient, ControlConfig, CoordinatorAddresses, FeedHub, OracleClient, ReadCoordinator, ReadSnapshot,
+};
 pub use history::{HistoryClient, HistorySource, RemoteScan};
 pub use introspection::IntrospectionClient;
 pub use lookups::LookupMonitor;

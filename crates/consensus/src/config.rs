@@ -68,6 +68,9 @@ pub struct GroupOptions {
     /// The limit on proposed payload bytes that are not yet committed, and on appended bytes that
     /// are not yet fsynced.
     pub pending_bytes: u64,
+    /// Whether the leader chooses the voters among the members with [`Group::set_voters`](crate::Group::set_voters).
+    /// Otherwise all members vote.
+    pub has_variable_voters: bool,
 }
 
 impl Default for GroupOptions {
@@ -78,6 +81,7 @@ impl Default for GroupOptions {
             cache_bytes: 32 << 20,
             retained_bytes: 64 << 20,
             pending_bytes: 128 << 20,
+            has_variable_voters: false,
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The public handle of a replica.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -273,7 +274,18 @@ impl Group {
     /// Sets the target membership; call it on every replica. The leader adds new members as
     /// learners and switches the voters once they have caught up. A rejoin also asks `former_members`.
     pub fn set_members(&self, members: Vec<NodeId>, former_members: Vec<NodeId>) {
-        *self.replica.members.lock() = Members { target: members, former: former_members };
+        let has_variable_voters = self.replica.options.has_variable_voters;
+        *self.replica.members.lock() = Members { target: members, former: former_members, has_variable_voters };
+    }
+
+    /// Sets the target of a group with variable voters.
+    pub fn set_voters(&self, choice: crate::VoterChoice) {
+        *self.replica.voter_choice.lock() = Some(choice);
+    }
+
+    /// Lists the voters that are neither being added nor removed. It reflects every entry that this replica has acknowledged.
+    pub fn list_stable_voters(&self) -> BTreeSet<NodeId> {
+        crate::readmission::list_stable_voters(&self.replica)
     }
 
     /// Notes that the group has committed an entry, so that this replica no longer creates it.

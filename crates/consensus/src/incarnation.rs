@@ -110,6 +110,15 @@ impl IncarnationTable {
         });
     }
 
+    /// Raises the number of this rejoining process above those of all that rejoined before the log had `entry_count` entries.
+    /// A removed member may be the only one that remembers them.
+    pub fn raise_own_number(&self, entry_count: u64) {
+        // The low bits count the restarts without a new entry.
+        let own = self.get_own();
+        let raised = Incarnation { number: own.number.max(entry_count << 16), ..own };
+        self.current.send_modify(|current| _ = current.insert(self.node_id, raised));
+    }
+
     /// Handles a peer's answer that `successor` is this node's current incarnation. A process that
     /// `is_rejoining` has been part of no quorum, so it may still choose a greater number.
     pub fn record_successor(&self, successor: Incarnation, is_rejoining: bool) {

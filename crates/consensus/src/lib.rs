@@ -8,7 +8,7 @@
 //!
 //! A committed entry is fsynced on a majority and is never replaced, even if one member at a time
 //! restarts from an empty, rolled-back or corrupt disk, or while its earlier process still runs. The
-//! `rejoin` and `incarnation` modules have the argument.
+//! `rejoin`, `incarnation` and `readmission` modules have the argument.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -27,6 +27,7 @@ mod machine;
 mod offered_reports;
 mod proposal;
 mod raft;
+mod readmission;
 mod rejoin;
 mod replica;
 mod snapshot;
@@ -48,5 +49,6 @@ pub use host::{AddressResolver, HostConfig, RaftHost};
 pub use incarnation::{IncarnationSource, Incarnations};
 pub use machine::{Leadership, ReplicatedMachine, StateMachine};
 pub use proposal::MAX_ENTRY_BYTES;
+pub use readmission::VoterChoice;
 pub use snapshot_writer::SnapshotWriter;
 pub use status::{GroupStatus, Term};

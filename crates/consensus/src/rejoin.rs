@@ -51,6 +51,8 @@ pub struct Members {
     pub target: Vec<NodeId>,
     /// The nodes outside `target` that may still be voters.
     pub former: Vec<NodeId>,
+    /// See [`crate::readmission`].
+    pub has_variable_voters: bool,
 }
 
 impl Members {
@@ -92,7 +94,7 @@ pub fn find_unreported_nodes(members: &[NodeId], reports: &Reports) -> BTreeSet<
 }
 
 /// Returns whether `node` has sent a report, and no reporter knows another process of `node`.
-fn has_undisputed_report(node: NodeId, reports: &Reports) -> bool {
+pub fn has_undisputed_report(node: NodeId, reports: &Reports) -> bool {
     let Some(report) = reports.get(&node) else { return false };
     let mut known = reports.values().filter_map(|other| other.incarnations.get(&node));
     known.all(|incarnation| Some(incarnation) == report.incarnations.get(&node))
@@ -113,6 +115,8 @@ pub fn decide_rejoin(node_id: NodeId, members: &Members, reports: &Reports) -> D
     let missing = if voters == BTreeSet::from([node_id]) {
         // A group of one may have grown since this disk was written, and only `members` shows it.
         find_missing(&members.target.iter().copied().collect())
+    } else if members.has_variable_voters {
+        find_missing(&(&voters | &membership.learners))
     } else if !voters.contains(&node_id) && membership.voter_sets.iter().all(has_majority) {
         // No membership with this replica as a voter has been committed, so no decision depended on
         // it. This lets a new member replace a dead one.
@@ -147,7 +151,7 @@ mod tests {
             let membership = Membership { voter_sets: voter_sets.collect(), ..Default::default() };
             (NodeId(node), Report { last, membership, ..Report::default() })
         });
-        let members = Members { target: members.iter().copied().map(NodeId).collect(), former: Vec::new() };
+        let members = Members { target: members.iter().copied().map(NodeId).collect(), ..Members::default() };
         assert_eq!(decide_rejoin(NodeId(specs[0].0), &members, &reports.collect()), expected);
     }
 
@@ -210,6 +214,24 @@ mod tests {
         assert!(!is_covered(&[9, 4], node));
         assert!(!is_covered(&[9], node));
         assert!(!is_covered(&[9, 9], NodeId(4)));
+    }
+
+    #[test]
+    fn with_variable_voters_every_voter_and_learner_is_awaited() {
+        let members = Members { target: (1..=5).map(NodeId).collect(), former: Vec::new(), has_variable_voters: true };
+        let decide = |reporters: &[u32], learners: &[u32]| {
+            let to_set = |nodes: &[u32]| nodes.iter().copied().map(NodeId).collect();
+            let membership = Membership { voter_sets: vec![to_set(OLD)], learners: to_set(learners) };
+            let report = Report { last: Some(LogPosition::default()), membership, ..Report::default() };
+            decide_rejoin(
+                NodeId(reporters[0]),
+                &members,
+                &reporters.iter().map(|node| (NodeId(*node), report.clone())).collect(),
+            )
+        };
+        assert_eq!(decide(&[1, 2, 3], &[]), Decision::Rejoin);
+        assert_eq!(decide(&[1, 2, 3], &[4]), wait_for(4));
+        assert_eq!(decide(&[5, 1, 2], &[]), wait_for(3));
     }
 
     #[test]

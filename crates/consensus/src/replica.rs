@@ -43,6 +43,7 @@ pub struct Replica {
     pub first_retained_index: AtomicU64,
     pub failed_read: Mutex<Option<FailedRead>>,
     pub members: Mutex<Members>,
+    pub voter_choice: Mutex<Option<crate::VoterChoice>>,
     /// Set from the end of the rejoin until the replica is closed.
     pub raft: watch::Sender<Option<Raft>>,
     /// The replica supports no candidate, itself included, whose log is below this position.
@@ -90,7 +91,8 @@ impl Replica {
             known_committed,
             options,
         } = config;
-        let members = Members { target: members, former: former_members };
+        let members =
+            Members { target: members, former: former_members, has_variable_voters: options.has_variable_voters };
         create_private_directory(&directory)?;
         let lock_file = File::create(directory.join("lock"))?;
         lock_file.try_lock().map_err(|error| io::Error::other(format!("cannot lock the directory: {error}")))?;
@@ -122,6 +124,7 @@ impl Replica {
             first_retained_index: AtomicU64::new(0),
             failed_read: Mutex::default(),
             members: Mutex::new(members),
+            voter_choice: Mutex::default(),
             raft: watch::Sender::new(None),
             floor: Mutex::default(),
             committed: watch::Sender::new(snapshot),
@@ -319,6 +322,9 @@ impl Replica {
             Request::Announce | Request::GetReport => {
                 self.liveness.lock().record_answer(sender);
                 Response::Report(self.build_report())
+            }
+            Request::ShareIncarnations { term, incarnations } => {
+                Response::Report(crate::readmission::adopt_incarnations(&self, term, incarnations)?)
             }
             Request::Ping => Response::Pong,
             Request::RelayAppend { first_index } => {

@@ -27,7 +27,7 @@ use crate::{Result, Term};
 pub struct Rejoin {
     /// Whether this replica has created the group, and campaigns at once.
     pub is_creator: bool,
-    /// The nodes that have recorded this process as the current one.
+    /// The nodes that have recorded this process as the current one, or will before their readmission.
     pub informed_nodes: BTreeSet<NodeId>,
 }
 
@@ -42,10 +42,17 @@ pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
         return found_group(replica, members).await;
     }
     let mut warning_time = Instant::now() + WARNING_INTERVAL;
+    let mut must_raise_number = replica.options.has_variable_voters;
     loop {
         let members = replica.members.lock().clone();
         let incarnation = replica.transport.incarnations.get_own();
         let (decision, reports) = collect_reports(replica, &members, || Request::Announce).await;
+        let is_forced = replica.is_rejoin_forced.load(Ordering::Relaxed);
+        if let Some(floor) = get_floor(&reports).filter(|_| decision == Decision::Rejoin || is_forced)
+            && std::mem::take(&mut must_raise_number)
+        {
+            replica.transport.incarnations.raise_own_number(floor.index + 1);
+        }
         if replica.transport.incarnations.get_own() != incarnation {
             continue;
         }
@@ -53,7 +60,6 @@ pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
         let creator = members.target.iter().copied().find(|member| Some(*member) != excluded);
         let may_create = replica.may_initialize.load(Ordering::Relaxed) && creator == Some(replica.node_id);
         let is_creator = decision == Decision::Uninitialized && may_create;
-        let is_forced = replica.is_rejoin_forced.load(Ordering::Relaxed);
         let awaited_peers = if let Decision::Wait(peers) = &decision { peers.clone() } else { Vec::new() };
         let loss = describe_lost_entries(replica, &reports).filter(|_| awaited_peers.is_empty() || is_forced);
         if loss.is_none() && (is_creator || decision == Decision::Rejoin || is_forced) {
@@ -66,7 +72,9 @@ pub async fn rejoin_group(replica: &Replica) -> Result<Rejoin> {
                 create_group(replica, &members.target).await?;
             }
             replica.update_status(|status| status.awaited_peers.clear());
-            return Ok(Rejoin { is_creator, informed_nodes: reports.into_keys().collect() });
+            let removed =
+                members.list_nodes().filter(|node| members.has_variable_voters && !awaited_peers.contains(node));
+            return Ok(Rejoin { is_creator, informed_nodes: reports.into_keys().chain(removed).collect() });
         }
         if Instant::now() >= warning_time {
             match &loss {
@@ -123,11 +131,16 @@ async fn collect_reports(replica: &Replica, members: &Members, build_request: fn
     let mut reports = Reports::new();
     let mut asked_peers = BTreeSet::new();
     let mut calls = FuturesUnordered::new();
+    let first_incarnation = replica.transport.incarnations.get_own();
     loop {
         // Built anew, because a reporter may have been superseded meanwhile.
         reports.insert(replica.node_id, replica.build_report());
         let decision = decide_rejoin(replica.node_id, members, &reports);
         let Decision::Wait(awaited) = &decision else { return (decision, reports) };
+        // The caller announces the raised incarnation at once, instead of waiting for an unreachable peer.
+        if replica.transport.incarnations.get_own() != first_incarnation {
+            return (decision, reports);
+        }
         if let Some(exclusion) = &exclusion
             && is_covered_by_exclusion(exclusion, awaited, &reports)
             && let floor = get_floor(&reports)

@@ -13,6 +13,7 @@ use tidemark_runtime::timing::{MAINTENANCE_INTERVAL, sleep_until_tick};
 use crate::Term;
 use crate::compaction::{compact_log, reclaim_disk_space};
 use crate::raft::{Raft, RaftMetrics, start_raft, to_position, to_term};
+use crate::readmission::{Agreement, list_stable_voters};
 use crate::replica::Replica;
 use crate::startup::{Rejoin, announce_to_voters, has_reached_floor, refresh_floor, rejoin_group};
 use crate::succession::choose_successor;
@@ -113,21 +114,33 @@ async fn publish_status(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
 
 /// On the leader, moves the membership toward the target and gives up leadership on a failing disk.
 async fn maintain_membership(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
-    let mut previous_applied = None;
+    let (mut previous_applied, mut agreement) = (None, Agreement::default());
     loop {
         sleep_until_tick(MAINTENANCE_INTERVAL).await;
-        if replica.status.borrow().leading_term.is_none() {
-            continue;
-        }
+        let Some(term) = replica.status.borrow().leading_term else { continue };
         let metrics = raft.metrics().borrow_watched().clone();
         // A learner that holds what was committed one interval ago has caught up.
         let required = std::mem::replace(&mut previous_applied, metrics.last_applied);
-        let members = replica.members.lock().target.iter().copied().collect();
+        let choice = replica.voter_choice.lock().clone().filter(|choice| choice.term == term);
+        let members = match replica.options.has_variable_voters {
+            true => choice.iter().flat_map(|choice| choice.voters.clone()).collect(),
+            false => replica.members.lock().target.iter().copied().collect(),
+        };
         if replica.wal.get_error().is_some() {
             if let Some(successor) = find_successor(&metrics) {
                 raft.trigger().transfer_leader(successor).await?;
             }
-        } else if let Some(change) = plan_membership_change(&metrics, members, required.next_index()) {
+            continue;
+        }
+        let readmission = choice.filter(|choice| !choice.voters.is_subset(&list_stable_voters(replica)));
+        let change = plan_membership_change(&metrics, members, required.next_index());
+        // A learner that has missed this leader's announcement needs the incarnations before it can catch up.
+        match readmission.filter(|_| matches!(change, None | Some(ChangeMembers::ReplaceAllVoters(_)))) {
+            Some(choice) if !agreement.prepare_promotion(replica, &choice).await => continue,
+            Some(_) => {}
+            None => agreement = Agreement::default(),
+        }
+        if let Some(change) = change {
             tracing::info!(group = %replica.id, ?change, "changing the membership");
             if let Err(error) = raft.change_membership(change, false).await {
                 tracing::warn!(group = %replica.id, %error, "the membership change failed; retrying");

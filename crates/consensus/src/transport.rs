@@ -55,6 +55,11 @@ pub enum Request {
         nonce: u64,
         report: Report,
     },
+    /// Announces every process that the leader of `term` accepts, its own included, and asks for a report.
+    ShareIncarnations {
+        term: crate::Term,
+        incarnations: crate::Incarnations,
+    },
     /// Measures the round trip.
     Ping,
     /// Asks for the entries of a replica that cannot write its log.
@@ -161,7 +166,9 @@ impl Transport {
             if let Request::Announce = envelope.request {
                 self.incarnations.record_announcement(sender, incarnation);
             }
-            self.incarnations.admit_peer(sender, incarnation)?;
+            if !matches!(envelope.request, Request::ShareIncarnations { .. }) {
+                self.incarnations.admit_peer(sender, incarnation)?;
+            }
             let response = handle_request(envelope).await.map_err(Refusal::Failed)?;
             // A successor that was announced meanwhile may have got a report without this request's effect.
             self.incarnations.admit_peer(sender, incarnation)?;

@@ -111,7 +111,7 @@ mod tests {
     }
 
     fn hands_over(own_delay: QuorumDelay, is_isolated: bool, delay: QuorumDelay, is_backing_off: bool) -> bool {
-        let status = CoordinatorStatus { delay: Some(delay), is_backing_off };
+        let status = CoordinatorStatus { delay: Some(delay), is_backing_off, listed_count: 3, can_vote: true };
         choose_successor(own_delay, is_isolated, [(NodeId(1), status)].into_iter()).is_some()
     }
 

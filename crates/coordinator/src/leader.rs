@@ -61,6 +61,8 @@ pub(crate) struct Leader {
     reconciler: Reconciler,
     admission: DdlAdmission,
     pub(crate) upgrade: Upgrade,
+    /// The next cut raises the number of coordinators to this.
+    pub(crate) coordinator_count: usize,
     loads: ViewLoads,
     backpressure: Backpressure,
     /// The last compaction command.
@@ -103,6 +105,7 @@ impl Leader {
             reconciler: Reconciler::default(),
             admission: DdlAdmission::default(),
             upgrade: Upgrade::default(),
+            coordinator_count: 0,
             loads: ViewLoads::default(),
             backpressure: Backpressure::default(),
             compaction: Arc::default(),
@@ -295,6 +298,9 @@ impl Leader {
                 let result = admission.and_then(|()| draft.handle_request(request, reset_witnesses));
                 command.results.push((request_id.nonce, result));
             }
+        }
+        if self.coordinator_count > state.metadata.coordinator_count {
+            draft.push_changes([MetadataChange::SetCoordinatorCount(self.coordinator_count)]);
         }
         draft.push_changes(mark_logs_initialized(&state.metadata, &logs));
         if now_ms >= self.next_maintenance_ms {

@@ -20,6 +20,7 @@ mod leader;
 mod loads;
 mod log_leaders;
 mod machine;
+mod membership;
 mod metadata_draft;
 mod node_loads;
 mod node_monitor;
@@ -48,13 +49,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use tidemark_client::{FeedHub, OracleClient};
+use tidemark_client::{CoordinatorAddresses, FeedHub, OracleClient};
 use tidemark_consensus::{
-    GroupConfig, GroupId, GroupOptions, HostConfig, IncarnationSource, RaftHost, ReplicatedMachine,
+    Group, GroupConfig, GroupId, GroupOptions, HostConfig, IncarnationSource, RaftHost, ReplicatedMachine,
 };
 use tidemark_protocol::control::{ControlRequest, ControlResponse, FeedRequest};
 use tidemark_repr::NodeId;
-use tidemark_runtime::timing::RETRY_INTERVAL;
+use tidemark_runtime::timing::{MAINTENANCE_INTERVAL, RETRY_INTERVAL};
 use tidemark_runtime::{Network, Service, serve_requests};
 use tokio::time::Instant;
 
@@ -66,6 +67,9 @@ use term::LeaderTerm;
 
 /// The number of commands between two snapshots of the replicated state.
 const SNAPSHOT_INTERVAL: u64 = 6000;
+
+/// Greater identifiers belong to the nodes of other roles.
+pub const MAX_COORDINATOR_COUNT: u32 = 16;
 
 /// What a coordinator needs from its process.
 pub struct CoordinatorContext {
@@ -137,7 +141,7 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
         state: shared.state,
         network: network.clone(),
         hub: FeedHub::default(),
-        oracle: OracleClient::start(network, &context.coordinator_addresses),
+        oracle: OracleClient::start(network, &CoordinatorAddresses::new(context.coordinator_addresses.clone())),
         started_at: Instant::now(),
         epoch_seed: rand::random(),
         list_upgrade_operations: context.list_upgrade_operations,
@@ -162,15 +166,12 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
             term.handle_request(request).await.unwrap_or(ControlResponse::NotLeader)
         }
     }));
-    let group = coordinator.machine.get_group().clone();
+    let (group, node) = (coordinator.machine.get_group().clone(), NodeId(context.index));
     tidemark_runtime::spawn(serve_requests(network, Service::Admin, move |()| {
-        std::future::ready(group.get_status().storage_error)
+        std::future::ready(find_unready_reason(&group, node).map(String::from))
     }));
-    let describer = register::Describer {
-        index: context.index as usize,
-        coordinator_count: context.coordinator_addresses.len() as u32,
-        incarnations: host.watch_incarnations(),
-    };
+    let describer =
+        register::Describer { node, incarnations: host.watch_incarnations(), described: Default::default() };
     let register = tidemark_runtime::spawn(register::serve_register(network.clone(), coordinator.clone(), describer));
     let group = coordinator.machine.get_group().clone();
     tokio::select! {
@@ -179,7 +180,32 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
             anyhow::bail!("the Raft group has stopped: {}", group.get_status().storage_error.unwrap_or_default())
         }
         result = register => result?,
+        result = watch_membership(coordinator.clone(), context.coordinator_addresses.len()) => result,
         result = tidemark_runtime::spawn(follow_leadership(coordinator, current)) => result?,
+    }
+}
+
+fn find_unready_reason(group: &Group, node: NodeId) -> Option<&'static str> {
+    match group.get_status().storage_error {
+        Some(_) => Some("the coordinator cannot write to the disk"),
+        None => (!group.list_stable_voters().contains(&node)).then_some("the coordinator does not vote yet"),
+    }
+}
+
+/// Exports the number of voters, and fails once a member is not among the `listed_count` addresses.
+async fn watch_membership(coordinator: Arc<Coordinator>, listed_count: usize) -> anyhow::Result<()> {
+    let group = coordinator.machine.get_group();
+    loop {
+        let status = group.get_status();
+        metrics::gauge!("tidemark_coordinator_voters").set(status.voters.len() as f64);
+        let known_counts = status.voters.iter().chain(&status.awaited_peers).map(|node| node.0 as usize + 1);
+        let member_count = known_counts.fold(coordinator.state.read().metadata.coordinator_count, Ord::max);
+        anyhow::ensure!(
+            member_count <= listed_count,
+            "--coordinators has {listed_count} addresses, but the deployment has at least {member_count} coordinators; \
+             list all coordinators"
+        );
+        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
     }
 }
 
@@ -205,7 +231,12 @@ async fn start_machine(
         may_initialize: config.initialize,
         is_founder: false,
         known_committed: None,
-        options: GroupOptions { segment_bytes: 4 << 20, retained_bytes: 4 << 20, ..GroupOptions::default() },
+        options: GroupOptions {
+            segment_bytes: 4 << 20,
+            retained_bytes: 4 << 20,
+            has_variable_voters: true,
+            ..GroupOptions::default()
+        },
     };
     let open_group = || async {
         host.open_group(group_config.clone()).await.map_err(|error| match error {

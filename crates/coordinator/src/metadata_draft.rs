@@ -13,7 +13,7 @@ use tidemark_timeline::LostCuts;
 use crate::drains::{check_drain, discard_history};
 
 /// Lower identifiers are reserved for coordinators.
-const FIRST_ASSIGNED_NODE_ID: u32 = 16;
+const FIRST_ASSIGNED_NODE_ID: u32 = crate::MAX_COORDINATOR_COUNT;
 /// The number of ranges of process identifiers that fit into a positive 32-bit integer.
 const RANGE_COUNT: u32 = (i32::MAX / PROCESS_ID_RANGE) as u32;
 

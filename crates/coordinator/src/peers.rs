@@ -53,9 +53,11 @@ impl Peers {
         to_millis(self.started_at.elapsed())
     }
 
-    fn build_status(&self) -> CoordinatorStatus {
-        let state = self.state.lock();
+    pub(crate) fn build_status(&self) -> CoordinatorStatus {
+        let (status, state) = (self.group.get_status(), self.state.lock());
         CoordinatorStatus {
+            listed_count: self.clients.len() + 1,
+            can_vote: status.awaited_peers.is_empty() && status.storage_error.is_none(),
             delay: state.samples.compute_delay(),
             is_backing_off: state.backoff.is_active(self.get_now_ms()),
         }
@@ -90,7 +92,7 @@ impl Peers {
     }
 
     /// Returns the answers that have arrived within `max_age`.
-    fn list_recent_answers(&self, max_age: Duration) -> BTreeMap<NodeId, CoordinatorStatus> {
+    pub(crate) fn list_recent_answers(&self, max_age: Duration) -> BTreeMap<NodeId, CoordinatorStatus> {
         let state = self.state.lock();
         let recent = state.answers.iter().filter(|(_, (_, received_at))| received_at.elapsed() < max_age);
         recent.map(|(peer, (status, _))| (*peer, *status)).collect()
@@ -99,7 +101,7 @@ impl Peers {
     /// On the leader, hands over if another coordinator would lead much better.
     pub(crate) async fn review_leadership(&self, is_isolated: bool) {
         let CoordinatorStatus { delay: Some(delay), is_backing_off: false, .. } = self.build_status() else { return };
-        let voters = self.group.get_status().voters;
+        let voters = self.group.list_stable_voters();
         let followers = self.list_recent_answers(STATUS_TIMEOUT).into_iter().filter(|(peer, _)| voters.contains(peer));
         if let Some(successor) = choose_successor(delay, is_isolated, followers)
             && !planted::is_active("impaired-coordinator-leads")

@@ -1,5 +1,7 @@
 //! The tasks of one term of leadership: committing cuts, publishing them and answering requests.
 
+mod voters;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,7 +51,9 @@ pub(crate) struct LeaderTerm {
 impl LeaderTerm {
     pub(crate) fn new(coordinator: Arc<Coordinator>, term: Term) -> Self {
         let state = coordinator.state.read();
-        let leader = Leader::new(&coordinator.config, &state, coordinator.get_now_ms());
+        let mut leader = Leader::new(&coordinator.config, &state, coordinator.get_now_ms());
+        // No voter is removed before a cut has recorded their number, and none is added before a cut has counted it.
+        leader.coordinator_count = coordinator.machine.get_group().get_status().voters.len();
         let broadcast_metadata = Mutex::new(state.metadata.clone());
         drop(state);
         Self {
@@ -76,6 +80,7 @@ impl LeaderTerm {
             result = self.commit_cuts() => result,
             result = self.publish_cuts() => result,
             result = self.hand_over_when_impaired() => result,
+            result = self.maintain_membership() => result,
             result = self.warn_of_awaited_witnesses() => result,
             result = self.repeat_stalled_publication() => result,
             result = self.plan_requested_views() => result,
@@ -98,7 +103,8 @@ impl LeaderTerm {
         }
         let value = leader.release_cuts(now_ms);
         if value > *self.released.borrow() {
-            self.coordinator.oracle.raise_requests(value, self.get_epoch());
+            let register_count = self.coordinator.state.read().metadata.coordinator_count;
+            self.coordinator.oracle.raise_requests(value, self.get_epoch(), register_count);
             self.released.send_replace(value);
         }
     }

@@ -18,4 +18,8 @@ pub struct CoordinatorStatus {
     pub delay: Option<QuorumDelay>,
     /// Whether it has recently handed over the leadership.
     pub is_backing_off: bool,
+    /// The length of its `--coordinators`.
+    pub listed_count: usize,
+    /// Whether it neither waits for a peer nor has an error of its disk.
+    pub can_vote: bool,
 }

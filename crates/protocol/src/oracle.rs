@@ -12,8 +12,16 @@ pub struct OracleMessage {
     pub value: OracleValue,
 }
 
-/// A request to a register. A coordinator adds the last epoch in which it has released a cut.
-pub type OracleRequest = (OracleMessage, Option<u64>);
+/// A request to a register.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OracleRequest {
+    /// The round and the value.
+    pub message: OracleMessage,
+    /// The greatest committed number of coordinators that the sender knows.
+    pub register_count: usize,
+    /// The last epoch in which the sender has released a cut as the coordinator leader.
+    pub leader_epoch: Option<u64>,
+}
 
 /// A register's reply. The description is omitted while it stays the same.
 pub type OracleReply = (OracleMessage, Option<RegisterDescription>);

@@ -75,6 +75,13 @@ const STAGING_BUGS: [PlantedBug; 2] = [
     PlantedBug { name: "unwatched-staged-keys", faults: &[(NoFault, Frontend); 3] },
 ];
 
+/// Each of these removes one rule of the coordinators' membership.
+const MEMBERSHIP_BUGS: [PlantedBug; 3] = [
+    PlantedBug { name: "unfenced-register", faults: &[(DuplicateWithoutVoter, CoordinatorFollower); 2] },
+    PlantedBug { name: "unshared-incarnations", faults: &[(DuplicateWithoutVoter, CoordinatorFollower); 2] },
+    PlantedBug { name: "stale-register-count", faults: &[(CoordinatorGrowth, CoordinatorLeader)] },
+];
+
 pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
     let shorten_schedule =
         |bug: PlantedBug| PlantedBug { faults: bug.faults.get(..MAX_STEP_COUNT).unwrap_or(bug.faults), ..bug };
@@ -85,6 +92,7 @@ pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
         .chain(FRONTEND_BUGS)
         .chain(WITNESS_BUGS)
         .chain(STAGING_BUGS)
+        .chain(MEMBERSHIP_BUGS)
         .map(shorten_schedule)
 }
 

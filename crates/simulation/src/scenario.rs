@@ -187,7 +187,11 @@ impl Scenario {
         if !needs_space && environment.free_disk_bytes == SMALL_DISK_BYTES {
             environment.free_disk_bytes = TINY_DISK_BYTES;
         }
-        let schedule = if has_repartitioning { add_repartitioning(defaults.schedule) } else { defaults.schedule };
+        let mut schedule = if has_repartitioning { add_repartitioning(defaults.schedule) } else { defaults.schedule };
+        if topology.coordinator_count > MIN_REDUNDANT_COUNT && rand::random() {
+            let (kind, target) = (FaultKind::CoordinatorGrowth, Target::CoordinatorLeader);
+            schedule.insert(0, vec![Fault { kind, target, duration: Duration::ZERO }]);
+        }
         Self { environment, topology, node_flags, exceeds_history_budget, workload, schedule }
     }
 

@@ -105,3 +105,8 @@ async fn an_impaired_coordinator_hands_over_and_a_frontend_takes_a_detour() {
     ])
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_while_a_coordinator_is_removed_from_the_voters() {
+    check_faults(&[(RestartWithoutVoter, CoordinatorLeader), (DuplicateWithoutVoter, CoordinatorFollower)]).await;
+}

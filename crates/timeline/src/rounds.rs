@@ -70,6 +70,19 @@ impl<Caller> OracleRounds<Caller> {
         }
     }
 
+    /// Returns the number of registers of which a round needs a majority.
+    pub fn get_register_count(&self) -> usize {
+        self.register_count
+    }
+
+    /// Notes that a committed cut has `register_count` coordinators. The rounds in flight then need new replies.
+    pub fn raise_register_count(&mut self, register_count: usize) {
+        if register_count > self.register_count {
+            self.register_count = register_count;
+            self.rounds.iter_mut().for_each(|round| round.quorum = QuorumRound::new(register_count));
+        }
+    }
+
     /// Returns an estimate of the median duration of a round.
     pub fn get_round_trip_us(&self) -> u64 {
         self.round_trip_us
@@ -141,6 +154,11 @@ impl<Caller> OracleRounds<Caller> {
                 Some(RoundAction::Answer(value, self.rounds.drain(..=index).flat_map(|round| round.callers).collect()))
             }
         }
+    }
+
+    /// Lists the registers whose replies count in the round `number`.
+    pub fn list_responders(&self, number: u64) -> impl Iterator<Item = usize> {
+        self.rounds.iter().filter(move |round| round.number == number).flat_map(|round| round.quorum.list_responders())
     }
 
     /// Forgets all replies of the rounds in which `register` has replied. A resend asks for new ones.

@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -50,6 +51,10 @@ pub struct Cluster {
     directory: PathBuf,
     processes: Vec<Mutex<Option<Arc<dyn Process>>>>,
     clock_offsets_ms: Mutex<Vec<i64>>,
+    /// The coordinators that started first. The nodes of other roles never list more.
+    founder_count: usize,
+    /// Whether the coordinators list all of `topology`.
+    has_grown: AtomicBool,
     pub topology: Topology,
     pub platform: Arc<dyn Platform>,
     pub network: Box<dyn Network>,
@@ -58,7 +63,19 @@ pub struct Cluster {
 impl Cluster {
     /// Starts all nodes, with their data and logs under `directory`, and waits until they are up.
     pub async fn start(options: &RunOptions, directory: &Path, topology: Topology) -> anyhow::Result<Self> {
+        Self::start_with_founders(options, directory, topology, topology.coordinator_count).await
+    }
+
+    /// Like [`Self::start`], with only the first `founder_count` coordinators.
+    pub async fn start_with_founders(
+        options: &RunOptions,
+        directory: &Path,
+        topology: Topology,
+        founder_count: usize,
+    ) -> anyhow::Result<Self> {
         let mut cluster = Self {
+            founder_count,
+            has_grown: AtomicBool::new(false),
             options: options.clone(),
             directory: directory.into(),
             processes: topology.list_nodes().map(|_| Mutex::default()).collect(),
@@ -71,7 +88,7 @@ impl Cluster {
             let address = cluster.get_advertised_address(node, PROXY_PORT);
             cluster.network.add_alias(address, node)?;
         }
-        for node in cluster.list_nodes() {
+        for node in cluster.list_nodes().filter(|node| !cluster.list_future_coordinators().contains(node)) {
             let is_new = options.platform.list_files(&cluster.get_data_directory(node))?.is_empty();
             let process_options = ProcessOptions {
                 should_initialize: is_new && topology.list_coordinators().contains(&node),
@@ -104,6 +121,17 @@ impl Cluster {
 
     pub fn list_nodes(&self) -> Range<usize> {
         0..self.processes.len()
+    }
+
+    /// Lists the coordinators that no node has in its `--coordinators` yet.
+    pub fn list_future_coordinators(&self) -> Range<usize> {
+        let count = self.topology.coordinator_count;
+        if self.has_grown.load(Ordering::Relaxed) { count..count } else { self.founder_count..count }
+    }
+
+    /// Appends them to the `--coordinators` of each coordinator that starts from now on.
+    pub fn append_future_coordinators(&self) {
+        self.has_grown.store(true, Ordering::Relaxed);
     }
 
     pub fn get_frontends(&self) -> anyhow::Result<Frontends> {
@@ -152,15 +180,14 @@ impl Cluster {
         let get_listen_address = |port: u16| self.network.get_address(node, port + options.port_offset);
         let get_proxy = |node| self.network.get_address(node, PROXY_PORT).to_string();
         let role = self.topology.get_role(node).0;
+        let listed_count =
+            if role == "coordinator" { self.list_future_coordinators().start } else { self.founder_count };
         let mut arguments = vec![
             "node".into(),
             format!("--role={role}"),
             format!("--name={}", self.topology.get_node_name(node)),
             format!("--data-dir={}", options.data_directory.display()),
-            format!(
-                "--coordinators={}",
-                self.topology.list_coordinators().map(get_proxy).collect::<Vec<_>>().join(",")
-            ),
+            format!("--coordinators={}", (0..listed_count).map(get_proxy).collect::<Vec<_>>().join(",")),
             format!("--listen={}", get_listen_address(NODE_PORT)),
             format!("--advertise={}", self.get_advertised_address(node, options.advertised_port)),
             format!("--http-listen={}", get_listen_address(HTTP_PORT)),
@@ -250,6 +277,12 @@ impl Cluster {
         process.kill().await
     }
 
+    /// Like [`Self::kill_node`], for a node that may have exited by itself.
+    pub async fn stop_node(&self, node: usize) -> anyhow::Result<()> {
+        let process = self.processes[node].lock().take().context("the node is not running")?;
+        if process.wait_for_exit().now_or_never().is_some() { Ok(()) } else { process.kill().await }
+    }
+
     fn ensure_running(&self, node: usize) -> anyhow::Result<()> {
         let status = self.processes[node].lock().as_ref().and_then(|process| process.wait_for_exit().now_or_never());
         let Some(status) = status else { return Ok(()) };
@@ -319,7 +352,10 @@ impl Cluster {
                 self.list_nodes().try_for_each(|node| self.ensure_running(node))?;
                 let nodes =
                     self.query_nodes(frontend_index, "SELECT name FROM tidemark.nodes WHERE status = 'up'").await;
-                if nodes.as_ref().is_ok_and(|nodes| nodes.len() == self.list_nodes().len()) {
+                if nodes
+                    .as_ref()
+                    .is_ok_and(|nodes| nodes.len() + self.list_future_coordinators().len() == self.list_nodes().len())
+                {
                     break;
                 }
                 ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "the nodes that are up are only {nodes:?}");

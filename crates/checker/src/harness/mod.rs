@@ -37,7 +37,7 @@ use local::LocalPlatform;
 use operations::{wait_until_reconciled, watch_operations};
 use platform::Platform;
 use schedule::{FaultKind, Step, Target};
-use topology::Topology;
+use topology::{MIN_REDUNDANT_COUNT, Topology};
 
 /// The parameters of one run.
 #[derive(Clone)]
@@ -122,10 +122,10 @@ struct Run {
 }
 
 impl Run {
-    async fn start(options: &RunOptions, topology: Topology) -> anyhow::Result<Self> {
+    async fn start(options: &RunOptions, topology: Topology, founder_count: usize) -> anyhow::Result<Self> {
         let directory = options.platform.create_run_directory(options.workload.seed)?;
         let start = async {
-            let cluster = Cluster::start(options, &directory, topology).await?;
+            let cluster = Cluster::start_with_founders(options, &directory, topology, founder_count).await?;
             anyhow::Ok((Workload::start_with_options(cluster.get_frontends()?, options.workload).await?, cluster))
         };
         let (workload, cluster) = start.await.map_err(|error| error.context(format!("see {directory:?}")))?;
@@ -239,7 +239,11 @@ pub async fn run_schedule(options: &RunOptions, schedule: &[Step]) -> anyhow::Re
     let default_topology = if has_serving_workers { Topology::WITH_SERVING } else { Topology::DEFAULT };
     let mut topology = options.topology.unwrap_or(default_topology);
     topology.has_zones |= schedule.iter().flatten().any(|fault| fault.kind == FaultKind::ZoneLoss);
-    let mut run = Run::start(options, topology).await?;
+    let mut founder_count = topology.coordinator_count;
+    if schedule.iter().flatten().next().is_some_and(|fault| fault.kind == FaultKind::CoordinatorGrowth) {
+        (founder_count, topology.coordinator_count) = (MIN_REDUNDANT_COUNT, MIN_REDUNDANT_COUNT + 2);
+    }
+    let mut run = Run::start(options, topology, founder_count).await?;
     let result = async {
         for step in schedule {
             run.run_step(step, options.settle_time).await.map_err(|error| error.context(format!("after {step:?}")))?;

@@ -46,7 +46,7 @@ async fn observe_saturation(run: &mut Run, duration: Duration) -> anyhow::Result
 /// Runs the workload for `duration` beside busy threads on every core. An election or a re-placement is
 /// a violation.
 pub async fn run_saturated(options: &RunOptions, duration: Duration) -> anyhow::Result<RunResult> {
-    let mut run = Run::start(options, Topology::DEFAULT).await?;
+    let mut run = Run::start(options, Topology::DEFAULT, Topology::DEFAULT.coordinator_count).await?;
     // Logs move their leadership to the preferred replica just after they are created.
     tokio::time::sleep(Duration::from_secs(5)).await;
     let result = observe_saturation(&mut run, duration).await;

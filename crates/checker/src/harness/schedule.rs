@@ -131,6 +131,15 @@ pub enum FaultKind {
     RestartWithoutPeer,
     /// The same with an older disk, after the two have committed entries that no cut names.
     RollbackWithoutPeer,
+    /// A coordinator is cut off from the others until it no longer votes. Another one restarts, half of the time with a disk
+    /// from before that, and service must resume.
+    RestartWithoutVoter,
+    /// The same with a second process on such a disk in place of the restart. The first process then resumes, and reaches
+    /// only a frontend and the coordinator that has missed its successor, which half of the time votes again.
+    DuplicateWithoutVoter,
+    /// Three coordinators become five, unseen by one frontend. Service must continue while two of the first are cut off with
+    /// that frontend. It must be the first fault of its schedule, and no seeded one has it.
+    CoordinatorGrowth,
     /// Once no zone is indispensable, all nodes in the node's zone are killed or cut off. Every log must accept writes, and
     /// a replicated view must answer, before they return.
     ZoneLoss,
@@ -275,6 +284,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[KillInEachLane, DamagedSpills, FullHistoryDisks], &[Target::ReplicatedCompute]);
     add_types(&[ForeignDirectory], &Target::ALL[..3]);
     add_types(&[QuorumPartition, QuorumLoss], &[Target::CoordinatorLeader]);
+    add_types(&[RestartWithoutVoter, DuplicateWithoutVoter], &Target::ALL[..2]);
     add_types(&[QuorumLoss], &[Target::CoordinatorFollower]);
     add_types(&[RestartWithoutPeer, RollbackWithoutPeer], &[Target::Ingest]);
     add_types(&[WitnessReplacement, ZoneLoss], &[Target::Ingest]);

@@ -48,7 +48,6 @@ type EpochRequest = (Option<u64>, ControlRequest);
 struct ClientState {
     network: Network,
     link: Arc<FeedLink>,
-    coordinator_addresses: Vec<String>,
     coordinators: RpcPool<EpochRequest, ControlResponse>,
     detours: RpcPool<EpochRequest, ControlResponse>,
 }
@@ -82,11 +81,10 @@ impl ControlClient {
     ) -> anyhow::Result<Self> {
         anyhow::ensure!(!coordinator_addresses.is_empty(), "no coordinator address is configured");
         let state = Arc::new(ClientState {
-            link: FeedLink::start(network, &coordinator_addresses, lineage),
+            link: FeedLink::start(network, coordinator_addresses, lineage),
             coordinators: RpcPool::new(network, Service::Control),
             detours: RpcPool::new(network, Service::ControlDetour),
             network: network.clone(),
-            coordinator_addresses,
         });
         Ok(Self { node_id: NodeId(u32::MAX), incarnation: 0, state })
     }
@@ -106,7 +104,7 @@ impl ControlClient {
         (self.node_id, self.incarnation) = (node.id, registered.metadata_version);
         *self.get_feed().own_incarnation.lock() = Some((node.id, node.incarnation));
         // Most nodes never send another request, and an open connection costs the leader its heartbeats.
-        for address in self.get_coordinator_addresses().iter() {
+        for address in self.get_coordinator_addresses().get_current().iter() {
             self.state.coordinators.get_client(address).disconnect();
         }
         if node.role == Role::Coordinator {
@@ -132,7 +130,11 @@ impl ControlClient {
         detour: Option<NodeId>,
     ) -> Option<Arc<RpcClient<EpochRequest, ControlResponse>>> {
         let pool = if detour.is_some() { &self.state.detours } else { &self.state.coordinators };
-        Some(pool.get_client(self.get_coordinator_addresses().get(detour.unwrap_or(leader?.1).0 as usize)?))
+        Some(
+            pool.get_client(
+                self.get_coordinator_addresses().get_current().get(detour.unwrap_or(leader?.1).0 as usize)?,
+            ),
+        )
     }
 
     pub(super) fn get_feed(&self) -> &Feed {
@@ -172,8 +174,8 @@ impl ControlClient {
     }
 
     /// Returns the addresses of all coordinators.
-    pub fn get_coordinator_addresses(&self) -> &[String] {
-        &self.state.coordinator_addresses
+    pub fn get_coordinator_addresses(&self) -> &super::CoordinatorAddresses {
+        &self.state.link.addresses
     }
 
     /// Returns the latest metadata. It can be ahead of the published timestamp.
@@ -476,7 +478,7 @@ impl ControlClient {
         };
         let result = tokio::time::timeout(REQUEST_TIMEOUT, attempts).await;
         result.map_err(|_| {
-            let addresses = self.state.coordinator_addresses.join(", ");
+            let addresses = self.get_coordinator_addresses().get_current().join(", ");
             RpcError::Disconnected(format!("no answer from {addresses} within {REQUEST_TIMEOUT:?}: {last_failure}"))
         })
     }

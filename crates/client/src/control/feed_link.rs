@@ -22,6 +22,7 @@ use tidemark_timeline::Lineage;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
+use super::CoordinatorAddresses;
 use super::capacity::sample_capacity;
 use super::feed::Feed;
 use super::route::Route;
@@ -164,6 +165,7 @@ impl LinkState {
 
 pub(super) struct FeedLink {
     pub(super) feed: Feed,
+    pub(super) addresses: CoordinatorAddresses,
     /// The coordinator through which requests reach the leader, while the direct route has failed.
     pub(super) detour: watch::Sender<Option<NodeId>>,
     network: Network,
@@ -172,21 +174,22 @@ pub(super) struct FeedLink {
 }
 
 impl FeedLink {
-    pub(super) fn start(network: &Network, coordinator_addresses: &[String], lineage: Lineage) -> Arc<Self> {
+    pub(super) fn start(network: &Network, coordinator_addresses: Vec<String>, lineage: Lineage) -> Arc<Self> {
+        let feed = Feed::new(lineage);
         let link = Arc::new(Self {
-            feed: Feed::new(lineage),
+            addresses: CoordinatorAddresses::start(network, coordinator_addresses, feed.metadata.subscribe()),
+            feed,
             detour: watch::Sender::default(),
             network: network.clone(),
             state: Mutex::default(),
             has_relayed_reports: Notify::new(),
         });
-        for (index, address) in coordinator_addresses.iter().cloned().enumerate() {
-            let link = link.clone();
-            tidemark_runtime::spawn(async move {
-                link.follow_source(Source::Coordinator(NodeId(index as u32)), &address).await
-            });
-        }
-        tidemark_runtime::spawn(link.clone().maintain_route(coordinator_addresses.to_vec()));
+        let shared = link.clone();
+        link.addresses.spawn_for_each(move |coordinator, address| {
+            let link = shared.clone();
+            async move { link.follow_source(Source::Coordinator(coordinator), &address).await }
+        });
+        tidemark_runtime::spawn(link.clone().maintain_route());
         link
     }
 

@@ -4,6 +4,7 @@
 //! **reports** that carry their whole state. Both are idempotent, so a node may change between the
 //! leader and a relay at any time, and a lost message is repaired by a later one.
 
+mod addresses;
 mod capacity;
 mod client;
 mod feed;
@@ -13,6 +14,7 @@ mod oracle;
 mod reads;
 mod route;
 
+pub use addresses::CoordinatorAddresses;
 pub use client::{ControlClient, ControlConfig};
 pub use feed_hub::FeedHub;
 pub use oracle::OracleClient;

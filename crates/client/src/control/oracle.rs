@@ -1,5 +1,6 @@
 //! The client of the timestamp oracle: the connections and timers of [`OracleRounds`].
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,13 +12,15 @@ use tidemark_timeline::{OracleRounds, OracleValue, RegisterAgreement, RoundActio
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
+use super::CoordinatorAddresses;
+
 /// A register with this many unsent bytes is skipped.
 const MAX_BACKLOG_BYTES: usize = 1 << 16;
 
 type Caller = oneshot::Sender<OracleValue>;
 
 struct OracleState {
-    registers: Vec<Option<Sender<OracleRequest>>>,
+    registers: BTreeMap<usize, Sender<OracleRequest>>,
     /// The last epoch in which this process has released a cut as the coordinator leader.
     leader_epoch: Option<u64>,
     agreement: RegisterAgreement,
@@ -30,9 +33,10 @@ impl OracleState {
     fn perform_action(&self, action: Option<RoundAction<Caller>>) {
         match action {
             Some(RoundAction::SendRequests { round, value }) => {
-                let registers = self.registers.iter().flatten();
+                let registers = self.registers.values();
+                let (message, register_count) = (OracleMessage { round, value }, self.rounds.get_register_count());
                 for register in registers.filter(|register| register.get_queued_bytes() < MAX_BACKLOG_BYTES) {
-                    register.send(&(OracleMessage { round, value }, self.leader_epoch)).ok();
+                    register.send(&OracleRequest { message, register_count, leader_epoch: self.leader_epoch }).ok();
                 }
             }
             Some(RoundAction::Answer(value, callers)) => {
@@ -67,29 +71,30 @@ pub struct OracleClient(Arc<ClientState>);
 
 impl OracleClient {
     /// Connects to the registers in the background, until the current runtime stops.
-    pub fn start(network: &Network, coordinator_addresses: &[String]) -> Self {
-        let count = coordinator_addresses.len();
+    pub fn start(network: &Network, coordinator_addresses: &CoordinatorAddresses) -> Self {
         let oracle = Mutex::new(OracleState {
-            registers: vec![None; count],
+            registers: BTreeMap::new(),
             leader_epoch: None,
-            agreement: RegisterAgreement::new(count),
-            rounds: OracleRounds::new(count),
+            agreement: RegisterAgreement::default(),
+            // The addresses can include coordinators that are yet to be added, so the registers state their number.
+            rounds: OracleRounds::new(0),
             is_timer_set: false,
         });
         let (deferred_writes, has_deadline) = Default::default();
         let client = Self(Arc::new(ClientState { oracle, deferred_writes, has_deadline, started_at: Instant::now() }));
-        for (index, address) in coordinator_addresses.iter().cloned().enumerate() {
-            let (client, network) = (client.clone(), network.clone());
-            tidemark_runtime::spawn(async move {
+        let (shared, network) = (client.clone(), network.clone());
+        coordinator_addresses.spawn_for_each(move |coordinator, address| {
+            let (client, network, index) = (shared.clone(), network.clone(), coordinator.0 as usize);
+            async move {
                 loop {
                     if let Err(error) = client.receive_replies(&network, index, &address).await {
                         tracing::debug!(%error, "oracle connection ended");
                     }
-                    client.0.oracle.lock().registers[index] = None;
+                    client.0.oracle.lock().registers.remove(&index);
                     tokio::time::sleep(RETRY_INTERVAL).await;
                 }
-            });
-        }
+            }
+        });
         tidemark_runtime::spawn(client.clone().start_delayed_rounds());
         tidemark_runtime::spawn(client.clone().resend_overdue_rounds());
         client
@@ -107,9 +112,10 @@ impl OracleClient {
     }
 
     /// Makes all later requests carry the value that the leader of `epoch` has `released`. Only such a request
-    /// recovers a restarted register.
-    pub fn raise_requests(&self, released: OracleValue, epoch: u64) {
+    /// recovers a restarted register. `register_count` is the number of coordinators in that cut or a later one.
+    pub fn raise_requests(&self, released: OracleValue, epoch: u64, register_count: usize) {
         let mut oracle = self.0.oracle.lock();
+        oracle.rounds.raise_register_count(register_count);
         oracle.rounds.raise_requests(released);
         oracle.leader_epoch = Some(epoch);
     }
@@ -162,11 +168,11 @@ impl OracleClient {
 
     async fn receive_replies(&self, network: &Network, index: usize, address: &str) -> Result<(), RpcError> {
         let (sender, mut receiver) = network.connect(address, Service::Oracle).await?;
-        self.0.oracle.lock().registers[index] = Some(sender);
+        self.0.oracle.lock().registers.insert(index, sender);
         loop {
             let reply: OracleReply = receiver.receive().await?;
             if let (_, Some(description)) = &reply
-                && !self.0.oracle.lock().agreement.is_expected(index, description)
+                && description.node.0 as usize != index
             {
                 tracing::error!(address, index, "the list of coordinators differs from that of this coordinator");
                 return Err(RpcError::Disconnected(format!("{address} serves another register")));

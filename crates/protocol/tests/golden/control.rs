@@ -343,10 +343,17 @@ fn control_messages_keep_their_bytes() {
 #[test]
 fn oracle_messages_keep_their_bytes() {
     let message = OracleMessage { round: 1, value: VALUE };
-    let description =
-        RegisterDescription { index: 1, incarnations: vec![None, Some(Incarnation { number: 3, nonce: 4 })] };
+    let description = RegisterDescription {
+        node: NODE,
+        register_count: 5,
+        incarnations: [(NODE, Incarnation { number: 3, nonce: 4 })].into(),
+        voters: [NODE].into(),
+    };
     let mut encodings = Encodings::default();
-    encodings.add_messages::<OracleRequest>("OracleRequest", [(message, None), (message, Some(2))]);
+    encodings.add_messages::<OracleRequest>(
+        "OracleRequest",
+        [None, Some(2)].map(|leader_epoch| OracleRequest { message, register_count: 3, leader_epoch }),
+    );
     encodings.add_messages::<OracleReply>("OracleReply", [(message, None), (message, Some(description))]);
     encodings.assert_pinned("oracle");
 }

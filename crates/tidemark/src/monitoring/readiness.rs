@@ -48,14 +48,13 @@ impl Monitor {
 
     async fn check_coordinator(&self) -> Result<(), String> {
         let address = self.network.get_address();
-        let fetch_storage_error = async {
+        let fetch_unready_reason = async {
             // The oracle's service is registered only once the register has been recovered.
             self.network.connect::<(), ()>(address, Service::Oracle).await.ok()?;
             RpcClient::<(), Option<String>>::new(&self.network, address, Service::Admin).call(()).await.ok()
         };
-        let response = tokio::time::timeout(STATUS_TIMEOUT, fetch_storage_error).await.ok().flatten();
-        let storage_error = response.ok_or("catching up with the other coordinators")?;
-        require(storage_error.is_none(), "the coordinator cannot write to the disk")
+        let response = tokio::time::timeout(STATUS_TIMEOUT, fetch_unready_reason).await.ok().flatten();
+        response.ok_or("catching up with the other coordinators")?.map_or(Ok(()), Err)
     }
 
     /// Another replica of a log may be stopped only once this one votes, and has its tables and its history on disk.

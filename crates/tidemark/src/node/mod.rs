@@ -20,6 +20,7 @@ use tidemark_client::{ControlClient, NodeContext};
 use tidemark_coordinator::CoordinatorContext;
 use tidemark_protocol::control::Registration;
 use tidemark_runtime::fs::retry_while_disk_is_full;
+use tidemark_runtime::timing::WARNING_INTERVAL;
 use tidemark_runtime::{
     DeploymentIdentity, Network, NetworkConfig, NodeCredentials, Service, StopSignals, Superseded, serve_requests,
 };
@@ -224,8 +225,9 @@ impl BoundNode {
         if role == Role::Ingest
             && let Err(error) = &result
         {
-            let (is_registered, addresses) = (is_registered.into_inner(), control.get_coordinator_addresses());
-            lost_cuts::report_if_lost_cuts(error, &name, is_registered, &network, addresses).await;
+            let (is_registered, addresses) =
+                (is_registered.into_inner(), control.get_coordinator_addresses().get_current());
+            lost_cuts::report_if_lost_cuts(error, &name, is_registered, &network, &addresses).await;
         }
         result
     }
@@ -237,6 +239,9 @@ impl BoundNode {
         coordinator_index: Option<u32>,
     ) -> anyhow::Result<NodeContext> {
         let Self { options, deployment, mut directory, network, monitor } = self;
+        if let Some(index) = coordinator_index {
+            wait_until_added(&control, index as usize).await;
+        }
         let metadata = control.wait_for_current_metadata().await;
         directory.join_deployment(deployment_identity, &metadata).await?;
         let is_vacant = |metadata: &Arc<Metadata>| {
@@ -283,6 +288,19 @@ impl BoundNode {
     }
 }
 
+/// Waits until the coordinator `index` is a member. Before that it does not register, because it could never be removed.
+async fn wait_until_added(control: &ControlClient, index: usize) {
+    let mut metadata = control.watch_metadata();
+    let is_added = |metadata: &Arc<Metadata>| index < metadata.coordinator_count;
+    while tokio::time::timeout(WARNING_INTERVAL, metadata.wait_for(is_added)).await.is_err() {
+        if control.get_metadata().coordinator_count > 0 {
+            tracing::warn!(
+                "this coordinator is added once all that precede it in --coordinators are ready and list it too"
+            );
+        }
+    }
+}
+
 /// A node that joined before restarts from its stored copy if the node that it joined is gone.
 async fn find_deployment(options: &NodeOptions, credentials: Option<NodeCredentials>) -> anyhow::Result<Deployment> {
     let path = get_deployment_path(&options.data_dir);
@@ -316,6 +334,8 @@ async fn run_coordinator(mut node: BoundNode, config: tidemark_coordinator::Conf
     let index = addresses.iter().position(|listed| listed == address).with_context(|| {
         format!("this coordinator's address {address} is not among --coordinators {}", addresses.join(","))
     })?;
+    let max_count = tidemark_coordinator::MAX_COORDINATOR_COUNT as usize;
+    ensure!(addresses.len() <= max_count, "--coordinators has {} addresses; the limit is {max_count}", addresses.len());
     let options = CoordinatorOptions {
         index,
         may_initialize: config.initialize,

@@ -37,7 +37,7 @@ pub struct NodeOptions {
     /// The HTTP port: /readyz, /metrics and a frontend's web page. An address off loopback requires --certificates-dir.
     #[arg(long, default_value = "127.0.0.1:0")]
     pub http_listen: SocketAddr,
-    /// The advertised addresses of all coordinators, in the same order on every node.
+    /// The advertised addresses of all coordinators, in the same order on every node. New ones are appended.
     #[arg(long, value_delimiter = ',', value_name = "HOST:PORT", required_unless_present = "join")]
     pub coordinators: Vec<String>,
     /// A name for the deployment, which is the same on all its nodes and never changes.

@@ -55,12 +55,17 @@ impl Deployment {
             reserved_ports: Vec::new(),
             directory: tempfile::tempdir().unwrap(),
         };
-        for name in deployment.list_nodes("coordinator") {
-            let proxy = Proxy::start().await;
-            deployment.coordinator_addresses.push(proxy.address.clone());
-            deployment.proxies.insert(name, proxy);
-        }
+        deployment.append_coordinator_addresses(coordinator_count).await;
         deployment
+    }
+
+    /// Extends `coordinator_addresses` to `coordinator_count` addresses.
+    pub async fn append_coordinator_addresses(&mut self, coordinator_count: usize) {
+        for index in self.coordinator_addresses.len()..coordinator_count {
+            let proxy = Proxy::start().await;
+            self.coordinator_addresses.push(proxy.address.clone());
+            self.proxies.insert(format!("coordinator-{index}"), proxy);
+        }
     }
 
     /// Starts a deployment with a table `items` that has the ids 1 to 20.

@@ -2,6 +2,7 @@
 //! nodes that cannot be reached.
 
 mod connections;
+mod coordinator_membership;
 mod deployment;
 mod drains;
 mod duplicates;

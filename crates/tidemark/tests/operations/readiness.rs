@@ -1,12 +1,8 @@
 //! `/readyz` of a node that runs but cannot do its work.
 
-use std::time::Duration;
-
-use tokio::task::JoinSet;
-
 use crate::common::http::HttpClient;
 use crate::common::proxied_frontend::ProxiedFrontend;
-use crate::common::{TestCluster, query_rows, wait_until};
+use crate::common::{TestCluster, query_rows, wait_until, wait_until_rows};
 use crate::operations::deployment::SecureDeployment;
 use crate::operations::{SMALL_CLUSTER, expect_success};
 
@@ -27,36 +23,23 @@ async fn a_coordinator_that_cannot_write_is_not_ready() {
 }
 
 #[tokio::test]
-async fn a_frontend_that_is_cut_off_from_the_leader_is_not_ready() {
+async fn a_frontend_is_ready_on_a_detour_but_not_without_any_coordinator() {
     let cluster = TestCluster::start(&SMALL_CLUSTER[1..]);
     let frontend = ProxiedFrontend::start(&cluster).await;
-    let client = cluster.connect(0).await;
-    // After an election, the frontend reaches the new leader, so each iteration blocks the link to the current one.
-    wait_until(async || {
-        let leader_index = fetch_leader_index(&cluster)?;
-        for index in 0..3 {
-            frontend.set_link_blocked(index, index == leader_index);
-        }
-        let node_status = query_rows(&client, "SELECT status FROM tidemark.nodes WHERE name = 'proxied'").await;
-        if node_status != ["down"] {
-            return Err(format!("the status of the frontend is {node_status:?}, expected down"));
-        }
+    let operator = cluster.connect(0).await;
+    (0..3).for_each(|index| frontend.set_link_blocked(index, true));
+    wait_until_rows(&operator, "SELECT status FROM tidemark.nodes WHERE name = 'proxied'", &["down"]).await;
+    assert_eq!(frontend.http.fetch_path("/readyz").await.0, 503);
 
-        // Each attempt to connect gets a new read timestamp from the other coordinators, then waits for its catalog.
-        let mut attempts = JoinSet::new();
-        for _ in 0..4 {
-            let url = frontend.url.clone();
-            attempts.spawn(async move { tokio_postgres::connect(&url, tokio_postgres::NoTls).await.is_ok() });
-            tokio::time::sleep(Duration::from_millis(300)).await;
-            let status_code = frontend.http.fetch_path("/readyz").await.0;
-            if status_code == 200 && fetch_leader_index(&cluster)? != leader_index {
-                return Err(format!("coordinator-{leader_index} is no longer the leader"));
-            }
-            assert_eq!(status_code, 503);
-        }
-        Ok(())
-    })
-    .await;
+    let leader_index = wait_until(async || fetch_leader_index(&cluster)).await;
+    (0..3).for_each(|index| frontend.set_link_blocked(index, index == leader_index));
+    frontend.http.wait_for_response("/readyz", 200, "ready").await;
+    let (client, connection) = tokio_postgres::connect(&frontend.url, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    assert_eq!(
+        query_rows(&client, "CREATE TABLE items (id int); INSERT INTO items VALUES (1); TABLE items").await,
+        ["1"]
+    );
 }
 
 #[tokio::test]

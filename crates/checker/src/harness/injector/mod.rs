@@ -277,6 +277,9 @@ impl Injector<'_> {
             FaultKind::StalledPublication => self.stall_publication().await,
             FaultKind::RestartWithoutPeer => self.restart_without_peer(false).await?,
             FaultKind::RollbackWithoutPeer => self.restart_without_peer(true).await?,
+            FaultKind::RestartWithoutVoter => self.restart_without_voter().await?,
+            FaultKind::DuplicateWithoutVoter => self.duplicate_without_voter().await?,
+            FaultKind::CoordinatorGrowth => self.add_coordinators().await?,
             FaultKind::ZoneLoss => self.lose_zone().await?,
             FaultKind::WitnessReplacement => self.replace_witnesses().await?,
             FaultKind::RollbackWithoutWitnesses

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use super::{FAILOVER_WAIT, Injector};
 use crate::harness::cluster::list_links;
 use crate::harness::http::fetch_page;
-use crate::harness::network::{Condition, HTTP_PORT};
+use crate::harness::network::{Condition, HTTP_PORT, Link};
 use crate::workload::RECOVERY_TIMEOUT;
 
 impl Injector<'_> {
@@ -27,15 +27,28 @@ impl Injector<'_> {
             sleep(self.duration + 4 * FAILOVER_WAIT).await;
             return lost.into_iter().try_for_each(|node| cluster.start_node(node));
         }
-        let links = Vec::from_iter(lost.iter().flat_map(|node| list_links(*node, others.clone()).concat()));
-        cluster.network.set_condition(&links, Some(Condition::Blocked));
+        let links = self.cut_off_nodes(&lost);
         self.check_service(frontend_index).await.context("a zone is cut off")?;
         self.block_links(&links).await;
         Ok(())
     }
 
+    /// Blocks and returns the links between `nodes` and all others.
+    pub(super) fn cut_off_nodes(&self, nodes: &[usize]) -> Vec<Link> {
+        let others = self.cluster.list_nodes().filter(|other| !nodes.contains(other));
+        let links = Vec::from_iter(nodes.iter().flat_map(|node| list_links(*node, others.clone()).concat()));
+        self.cluster.network.set_condition(&links, Some(Condition::Blocked));
+        links
+    }
+
     /// Fails unless the frontend `frontend_index` writes every log, and then reads a replicated view.
     pub(super) async fn check_service(&self, frontend_index: usize) -> anyhow::Result<()> {
+        let started_at = Instant::now();
+        // A new session needs a read timestamp, and each attempt has a short timeout.
+        while let Err(error) = self.workload.connect(frontend_index, RECOVERY_TIMEOUT).await {
+            ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "frontend-{frontend_index} accepts no session: {error}");
+            sleep(FAILOVER_WAIT / 10).await;
+        }
         self.workload.write_every_log(frontend_index).await?;
         self.workload
             .connect(frontend_index, RECOVERY_TIMEOUT)

@@ -21,12 +21,13 @@ impl LinkState {
 
 impl FeedLink {
     /// Pings both routes, and keeps the attempted detour connected.
-    pub(super) async fn maintain_route(self: Arc<Self>, addresses: Vec<String>) {
+    pub(super) async fn maintain_route(self: Arc<Self>) {
         // The nodes of a partition spread over the followers.
         let start_index = usize::from(rand::random::<u16>());
         let (mut connected, mut connection) = (None, JoinSet::new());
         loop {
             tokio::time::sleep(PING_INTERVAL).await;
+            let addresses = self.addresses.get_current();
             let attempted = {
                 let mut state = self.state.lock();
                 let leader = state.leader.map(|(_, leader)| leader);

@@ -201,15 +201,14 @@ impl DirectoryIdentity {
         options: CoordinatorOptions,
     ) -> anyhow::Result<DeploymentIdentity> {
         let position = CoordinatorPosition { index: options.index, count: addresses.len() };
-        if let Some(stored) = self.record.as_ref().and_then(|record| record.coordinator) {
-            ensure!(
-                stored == position,
-                "the data directory {} belongs to {stored}, but --coordinators makes this node {position}; \
-                 list all coordinators in their original order",
-                self.directory.display()
-            );
-        }
-        self.coordinator = Some(position);
+        let stored = self.record.as_ref().and_then(|record| record.coordinator).unwrap_or(position);
+        ensure!(
+            stored.index == position.index && stored.count <= position.count,
+            "the data directory {} belongs to {stored}, but --coordinators makes this node {position}; \
+             list all coordinators in their original order",
+            self.directory.display()
+        );
+        self.coordinator = Some(stored);
         // An unreadable file fails here, so that no query gets an empty lineage in its place.
         let lineage = read_lineage(&self.directory)?;
         self.serve_queries(network, CoordinatorList { addresses: addresses.into(), index: options.index });
@@ -291,7 +290,12 @@ impl DirectoryIdentity {
                 addresses[index]
             );
         }
-        let decision = decide_identity(options, &states);
+        // The coordinators that have been appended since this directory's first start may not exist yet.
+        let first_states = &states[..self.coordinator.map_or(states.len(), |position| position.count)];
+        let decision = match (decide_identity(options, &states), decide_identity(options, first_states)) {
+            (Decision::Wait(_), confirmation @ Decision::Confirm(_)) => confirmation,
+            (decision, _) => decision,
+        };
         if matches!(decision, Decision::Adopt(_) | Decision::Generate) {
             self.check_former_addresses(addresses, &peer_lists)?;
         }
