@@ -33,7 +33,8 @@ pub enum CatalogOp {
         /// Whether an existing item of that name makes the operation a no-op rather than an error.
         if_not_exists: bool,
     },
-    /// Replaces a plain view with one that has the next identifier. It keeps the owner, grants and object identifier.
+    /// Replaces a plain view with one that has the next identifier. It keeps the owner, grants and object identifier, and may
+    /// have other columns.
     ReplaceView {
         /// The name.
         name: QualifiedName,
@@ -235,6 +236,49 @@ pub enum CatalogOp {
     /// Makes every password invalid until it is set again. Releases before a32ec70 acknowledged `PASSWORD NULL` without
     /// storing it, and left no trace of the roles concerned.
     SuspendPasswords,
+    /// Gives an item another name or schema. The indexes of a collection move with it.
+    RenameItem {
+        /// The item.
+        id: CollectionId,
+        /// The new name.
+        name: QualifiedName,
+    },
+    /// Renames a schema.
+    RenameSchema {
+        /// The current name.
+        name: String,
+        /// The new name.
+        new_name: String,
+    },
+    /// Exchanges the names of two schemas.
+    SwapSchemas(String, String),
+    /// Transfers an item with its indexes, or a schema.
+    SetOwner {
+        /// The object.
+        target: GrantTarget,
+        /// The new owner.
+        owner: String,
+    },
+    /// Replaces the columns, defaults and constraints of a table. Its stored rows must be valid under both definitions.
+    AlterTable {
+        /// The table.
+        id: CollectionId,
+        /// The definition, which has as many stored columns.
+        table: Box<Table>,
+    },
+    /// Gives a plain or a materialized view another definition from the timestamp of the commit on.
+    ReplaceDefinition {
+        /// The view.
+        id: CollectionId,
+        /// The text of the statement.
+        create_sql: String,
+        /// The items that the definition names directly.
+        dependencies: BTreeSet<CollectionId>,
+        /// The definition, whose columns start with the previous ones. The retention and the partition count stay.
+        kind: Box<ItemKind>,
+    },
+    /// Changes the staged or the former definitions. It changes no object and no catalog version.
+    Staging(StagingOp),
 }
 
 /// The object of a privilege.
@@ -302,6 +346,7 @@ impl Catalog {
                 self.upgrade_history(*dated_from, *stored_at);
                 return Ok(());
             }
+            CatalogOp::Staging(operation) => return self.apply_staging(operation, timestamp),
             CatalogOp::RequireRole(user) => return self.check_role_exists(user),
             CatalogOp::Require(condition) => return self.check_condition(condition),
             CatalogOp::RequireColumnCount { table, column_count } => {
@@ -324,6 +369,8 @@ impl Catalog {
                 name: name.clone(),
                 created_at: timestamp,
                 retention_start: 0,
+                renamed_at: 0,
+                revision: Revision::default(),
                 owner: owner.clone(),
                 grants: Grants::new(),
                 create_sql: create_sql.clone(),
@@ -345,6 +392,16 @@ impl Catalog {
                 };
                 self.replace_item(old.id, new)?;
             }
+            CatalogOp::ReplaceDefinition { id, create_sql, dependencies, kind } => {
+                let (create_sql, dependencies, kind) = (create_sql.clone(), dependencies.clone(), (**kind).clone());
+                let item = Item { create_sql, dependencies, kind, ..Item::clone(self.require_item(*id)?) };
+                self.replace_definition(item, timestamp)?;
+            }
+            CatalogOp::RenameItem { id, name } => self.rename_item(*id, name, timestamp)?,
+            CatalogOp::RenameSchema { name, new_name } => self.rename_schema(name, new_name, timestamp)?,
+            CatalogOp::SwapSchemas(first, second) => self.swap_schemas(first, second, timestamp)?,
+            CatalogOp::SetOwner { target, owner } => self.set_owner(target, owner, timestamp)?,
+            CatalogOp::AlterTable { id, table } => self.alter_table(*id, table, timestamp)?,
             CatalogOp::RebindView { id, view } => {
                 self.modify_item(*id)?.kind = ItemKind::MaterializedView((**view).clone());
             }
@@ -452,7 +509,7 @@ impl Catalog {
     }
 
     /// Gives the item `id` the version that `change` makes of a copy.
-    fn alter_item(
+    pub(crate) fn alter_item(
         &mut self,
         id: CollectionId,
         timestamp: Timestamp,
@@ -478,15 +535,17 @@ impl Catalog {
     }
 
     pub(crate) fn check_new_item(&self, item: &Item) -> SqlResult<()> {
-        if self.require_schema(&item.name.schema)?.items.contains_key(&item.name.item) {
-            let message = format!("relation \"{}\" already exists", item.name.item);
-            return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message));
-        }
+        self.check_unused_name(&item.name)?;
         self.require_role(&item.owner)?;
-        item.dependencies.iter().try_for_each(|id| self.require_item(*id).map(drop))?;
-        if self.items.contains_key(&item.id) || item.dependencies.last() >= Some(&item.id) {
-            return Err(SqlError::internal(format!("identifier {} is in use or precedes a dependency", item.id)));
+        if self.items.contains_key(&item.id) {
+            return Err(SqlError::internal(format!("identifier {} is in use", item.id)));
         }
+        self.check_definition(item)
+    }
+
+    /// Fails unless the dependencies and the cluster of `item` exist.
+    pub(crate) fn check_definition(&self, item: &Item) -> SqlResult<()> {
+        item.dependencies.iter().try_for_each(|id| self.require_item(*id).map(drop))?;
         match &item.kind {
             ItemKind::MaterializedView(view) if !self.clusters.contains_key(&view.cluster) => {
                 Err(build_dropped_cluster_error(view.cluster))
@@ -503,18 +562,18 @@ impl Catalog {
         Ok(())
     }
 
-    fn drop_items(&mut self, mut ids: BTreeSet<CollectionId>, cascade: bool, timestamp: Timestamp) -> SqlResult<()> {
-        // Dependencies have smaller identifiers, so one ascending pass finds all transitive dependents.
-        for item in self.items.values() {
+    fn drop_items(&mut self, ids: BTreeSet<CollectionId>, cascade: bool, timestamp: Timestamp) -> SqlResult<()> {
+        let dropped = self.list_transitive_dependents(ids.iter().copied());
+        for item in dropped.iter().rev() {
             let Some(dependency) = item.dependencies.iter().find(|id| ids.contains(id)) else { continue };
             if !cascade && item.as_index().is_none() && !ids.contains(&item.id) {
                 let dependency = self.require_item(*dependency)?;
                 let description = format!("{} {}", dependency.kind.get_type(), dependency.name.item);
                 return Err(build_dependency_error(&description, item));
             }
-            ids.insert(item.id);
         }
-        ids.retain(|id| self.items.contains_key(id));
+        let ids = BTreeSet::from_iter(dropped.iter().map(|item| item.id));
+        ids.iter().for_each(|id| self.remove_replacements(*id));
         ids.into_iter().for_each(|id| self.write_version(ObjectVersion::Item(id, None), timestamp));
         Ok(())
     }
@@ -534,9 +593,7 @@ impl Catalog {
     }
 
     fn create_schema(&mut self, name: &str, owner: &str, timestamp: Timestamp) -> SqlResult<()> {
-        if self.schemas.contains_key(name) || SYSTEM_SCHEMAS.contains(&name) {
-            return Err(SqlError::new(SqlState::DUPLICATE_SCHEMA, format!("schema \"{name}\" already exists")));
-        }
+        self.check_unused_schema_name(name)?;
         self.require_role(owner)?;
         let schema =
             Schema { oid: self.allocate_oid(), owner: owner.to_owned(), grants: Grants::new(), items: OrdMap::new() };
@@ -744,7 +801,8 @@ fn build_dropped_cluster_error(id: ClusterId) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_OBJECT, format!("cluster with identifier {id} was dropped"))
 }
 
-fn build_dependency_error(description: &str, dependent: &Item) -> SqlError {
+/// Returns error 2BP01 for dropping the object `description`.
+pub fn build_dependency_error(description: &str, dependent: &Item) -> SqlError {
     let message = format!("cannot drop {description} because other objects depend on it");
     SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
         .with_detail(format!("{} {} depends on {description}", dependent.kind.get_type(), dependent.name.item))

@@ -65,6 +65,8 @@ impl CatalogCapacity {
 fn can_grow_catalog(operation: &CatalogOp) -> bool {
     match operation {
         CatalogOp::AddColumn { .. } | CatalogOp::CreateWithId { .. } | CatalogOp::Restore { .. } => true,
+        CatalogOp::AlterTable { .. } | CatalogOp::ReplaceDefinition { .. } => true,
+        CatalogOp::Staging(operation) => matches!(operation, crate::StagingOp::Start { .. }),
         CatalogOp::SetPrivileges { is_granted, .. } | CatalogOp::SetMembership { is_granted, .. } => *is_granted,
         CatalogOp::AlterRole { options, .. } => count_message_bytes(options) > MAX_USUAL_VERIFIER_BYTES,
         _ => operation.get_id_kind().is_some(),

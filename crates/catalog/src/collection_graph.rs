@@ -1,5 +1,6 @@
 //! The metadata as a graph of collections and their replicas, which is the input of the retention function.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidemark_repr::{CollectionId, NodeId, PartitionId, Timestamp};
@@ -58,7 +59,14 @@ impl CollectionGraph for Metadata {
     }
 
     fn list_inputs(&self, collection: CollectionId) -> impl Iterator<Item = CollectionId> {
-        self.catalog.get_item(collection).into_iter().flat_map(|item| &item.dependencies).copied()
+        let current = self.catalog.get_item(collection);
+        let staged = self.catalog.get_staged_view(collection).map(|view| &view.item);
+        let others = self.catalog.list_former_definitions(collection).map(|(_, item)| item).chain(staged);
+        let is_additional = |id: &&CollectionId| {
+            self.has_collection(**id) && current.is_some_and(|item| !item.dependencies.contains(id))
+        };
+        let other_inputs = BTreeSet::from_iter(others.flat_map(|item| &item.dependencies).filter(is_additional));
+        current.into_iter().flat_map(|item| &item.dependencies).chain(other_inputs).copied()
     }
 
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)> {

@@ -47,6 +47,10 @@ pub enum CatalogCondition {
     ColumnCount { table: CollectionId, column_count: usize },
     /// This condition does not hold.
     Not(Box<CatalogCondition>),
+    /// The item `id` has this [`Revision::number`].
+    RevisionNumber { id: CollectionId, number: u32 },
+    /// The item `id` has no other owner than `owner`.
+    ItemOwner { id: CollectionId, owner: String },
 }
 
 impl CatalogCondition {
@@ -64,6 +68,13 @@ impl CatalogCondition {
             Self::SearchableSchema { schema: name, .. } | Self::SchemaOid { name, .. } => Some(name),
             _ => None,
         }
+    }
+}
+
+impl Item {
+    /// Returns the condition that neither this definition nor that of a view below it changes.
+    pub fn build_revision_condition(&self) -> CatalogCondition {
+        CatalogCondition::RevisionNumber { id: self.id, number: self.revision.number }
     }
 }
 
@@ -118,17 +129,18 @@ impl Catalog {
     }
 
     fn list_relations(&self, scope: &RelationScope) -> BTreeSet<CollectionId> {
-        let mut ids = BTreeSet::new();
-        // Dependencies have smaller identifiers, so one ascending pass finds all transitive dependents.
-        for item in self.list_items().filter(|item| item.as_index().is_none()) {
-            let is_member = match scope {
-                RelationScope::Schema(name) => item.name.schema == *name,
-                RelationScope::Cluster(id) => item.as_materialized_view().is_some_and(|view| view.cluster == *id),
-                RelationScope::Dependents(roots) => roots.contains(&item.id) || !item.dependencies.is_disjoint(&ids),
-            };
-            ids.extend(is_member.then_some(item.id));
-        }
-        ids
+        let items: Vec<_> = match scope {
+            RelationScope::Schema(name) => {
+                let ids = self.get_schema(name).into_iter().flat_map(|schema| schema.items.values());
+                ids.filter_map(|id| self.get_item(*id)).collect()
+            }
+            RelationScope::Cluster(id) => self
+                .list_items()
+                .filter(|item| item.as_materialized_view().is_some_and(|view| view.cluster == *id))
+                .collect(),
+            RelationScope::Dependents(roots) => self.list_transitive_dependents(roots.iter().copied()),
+        };
+        items.into_iter().filter(|item| item.as_index().is_none()).map(|item| item.id).collect()
     }
 
     /// Fails with 42501 if `condition` is a privilege that was lost, and with 40001 if another one does not hold.
@@ -177,6 +189,13 @@ impl Catalog {
                 Err(SqlError::new(SqlState::UNDEFINED_TABLE, message))
             }
             ColumnCount { table, column_count } => self.check_no_added_column(*table, *column_count),
+            RevisionNumber { id, number } => {
+                let item = self.require_item(*id)?;
+                check_unchanged(item.revision.number == *number, "the definition of", &item.name)
+            }
+            ItemOwner { id, owner } => self
+                .get_item(*id)
+                .map_or(Ok(()), |item| check_unchanged(item.owner == *owner, "the owner of", &item.name)),
             Not(negated) if self.check_condition(negated).is_err() => Ok(()),
             Not(_) => Err(build_concurrent_ddl_error("a privilege was granted")),
             RestoreCount(count) if *count == self.restores.count => Ok(()),

@@ -31,11 +31,16 @@ impl Catalog {
                 let readers = CatalogOp::RequireReaders { table: *table, views: self.list_readers(*table).collect() };
                 self.list_column_counts([*table]).map(to_guard).chain([readers]).collect()
             }
-            CatalogOp::CreateItem { kind, .. } | CatalogOp::ReplaceView { kind, .. }
+            CatalogOp::CreateItem { kind, dependencies, .. }
+            | CatalogOp::ReplaceView { kind, dependencies, .. }
+            | CatalogOp::ReplaceDefinition { kind, dependencies, .. }
                 if let ItemKind::MaterializedView(MaterializedView { plan, .. })
                 | ItemKind::View(View { plan, .. }) = kind.as_ref() =>
             {
-                self.list_column_counts(plan.list_collections()).map(to_guard).collect()
+                let collections = plan.list_collections();
+                let inputs = dependencies.union(&collections).filter_map(|id| self.get_item(*id));
+                let revisions = inputs.map(|input| CatalogOp::Require(input.build_revision_condition()));
+                self.list_column_counts(collections.iter().copied()).map(to_guard).chain(revisions).collect()
             }
             _ => self.list_cascade_conditions(operation).into_iter().map(CatalogOp::Require).collect(),
         }
@@ -51,7 +56,10 @@ impl Catalog {
 
     /// Returns the materialized views whose plans read `table`.
     fn list_readers(&self, table: CollectionId) -> impl Iterator<Item = CollectionId> {
-        let views = self.items.range(table..).filter_map(|(id, item)| Some((*id, item.as_materialized_view()?)));
+        let views = self
+            .list_transitive_dependents([table])
+            .into_iter()
+            .filter_map(|item| Some((item.id, item.as_materialized_view()?)));
         views.filter(move |(_, view)| view.plan.list_collections().contains(&table)).map(|(id, _)| id)
     }
 

@@ -1,5 +1,6 @@
 //! The objects of the catalog.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
@@ -7,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_expr::{Mfp, RelationExpr, ScalarExpr};
 use tidemark_repr::{ClusterId, CollectionId, Column, Datum, Row, RowRef, TimeZone, Timestamp, compute_partition};
 
-use crate::{RowOrder, ViewEnvironment};
+use crate::{Revision, RowOrder, ViewEnvironment};
 
 /// The name of an item.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,7 +44,13 @@ pub struct Item {
     /// earlier release did either, or if there was neither.
     #[serde(default)]
     pub retention_start: Timestamp,
-    /// The role that created the item.
+    /// The time at which it got its name, or 0 if it has always had it.
+    #[serde(default)]
+    pub renamed_at: Timestamp,
+    /// When its meaning has changed.
+    #[serde(default)]
+    pub revision: Revision,
+    /// The owning role.
     pub owner: String,
     /// The privileges of other roles.
     pub grants: Grants,
@@ -116,11 +123,22 @@ pub struct Table {
     /// When `ADD COLUMN` added each of the last columns. An earlier release did not record that.
     #[serde(default)]
     pub column_timestamps: Vec<Timestamp>,
+    /// The columns that `DROP COLUMN` has hidden. They keep their index in the stored row, which identifies a column for good.
+    #[serde(default)]
+    pub dropped_columns: BTreeSet<usize>,
+    /// The columns that have become `NOT NULL`, and so can be NULL at earlier times.
+    #[serde(default)]
+    pub formerly_nullable_columns: BTreeSet<usize>,
     /// How long history stays readable.
     pub retain_history_ms: u64,
 }
 
 impl Table {
+    /// Returns whether SQL can name the stored column `index`.
+    pub fn is_visible(&self, index: usize) -> bool {
+        self.hidden_key != Some(index) && !self.dropped_columns.contains(&index)
+    }
+
     /// Returns the number of columns that `CREATE TABLE` defined.
     pub fn count_original_columns(&self) -> usize {
         self.columns.len() - self.padding.count_columns()
@@ -180,6 +198,12 @@ pub struct MaterializedView {
     /// The `PARTITIONS` option. Without it, the coordinator chooses the number.
     #[serde(default)]
     pub partition_count: Option<u32>,
+    /// When replacements added each of the last columns. The rows of earlier times lack them.
+    #[serde(default)]
+    pub column_timestamps: Vec<Timestamp>,
+    /// Whether some replacement has changed `key_columns`.
+    #[serde(default)]
+    pub has_replaced_key: bool,
 }
 
 /// A view.
@@ -277,8 +301,8 @@ impl Item {
 
     /// Returns the columns that SQL can name, each with its index in the stored row.
     pub fn list_visible_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
-        let hidden_key = self.as_table().and_then(|table| table.hidden_key);
-        self.get_columns().iter().enumerate().filter(move |(index, _)| Some(*index) != hidden_key)
+        let is_visible = |index| self.as_table().is_none_or(|table| table.is_visible(index));
+        self.get_columns().iter().enumerate().filter(move |(index, _)| is_visible(*index))
     }
 
     /// Returns the unique key of a collection. It is empty if there is none.
@@ -288,6 +312,25 @@ impl Item {
             ItemKind::MaterializedView(view) => &view.key_columns,
             _ => &[],
         }
+    }
+
+    /// Returns the item without a key or a `NOT NULL` that it has lacked at some time. A dataflow may rely only on the
+    /// others, because it can run at any time.
+    pub fn without_changed_constraints(&self) -> Cow<'_, Self> {
+        let has_changes = self.as_materialized_view().is_some_and(|view| view.has_replaced_key)
+            || self.as_table().is_some_and(|table| !table.formerly_nullable_columns.is_empty());
+        let mut item = Cow::Borrowed(self);
+        match has_changes.then(|| &mut item.to_mut().kind) {
+            Some(ItemKind::MaterializedView(view)) => view.key_columns.clear(),
+            Some(ItemKind::Table(table)) => {
+                table
+                    .formerly_nullable_columns
+                    .range(..table.columns.len())
+                    .for_each(|index| table.columns[*index].nullable = true);
+            }
+            _ => {}
+        }
+        item
     }
 
     /// Returns the number of partitions that readers name, which is 1 unless it is a partitioned table. The clients of
@@ -326,7 +369,7 @@ impl Item {
 pub struct Schema {
     /// The object identifier in `pg_catalog`.
     pub oid: u32,
-    /// The role that created the schema.
+    /// The owning role.
     pub owner: String,
     /// The privileges of other roles.
     pub grants: Grants,

@@ -3,7 +3,10 @@
 //! A generation is added, hydrates, and becomes valid at the timestamp of the cut that switches to it. That ends the
 //! interval of its predecessor, which is removed once no reader needs it. Otherwise only its replicas change,
 //! and at an upgrade its stages.
-//! Generations of one definition have equal contents, so the oldest remaining one also answers for the removed ones.
+//!
+//! The output of every generation has the rows of the view at each time that it covers, so the oldest remaining one also
+//! answers for the removed ones. One whose definition is replaced covers no time from the replacement on. Its successor
+//! has the rows of the former definition before that time, and the difference as a change at it.
 
 use std::sync::Arc;
 
@@ -36,9 +39,17 @@ pub struct Generation {
     /// The workers of each hash range. They run that range of every stage, and the first ones also the stages that
     /// are not split.
     pub replicas: Vec<Vec<NodeId>>,
+    /// The [token](crate::StagedView::token) of the staged definition for which it was added.
+    #[serde(default)]
+    pub staging_token: Option<u64>,
 }
 
 impl Generation {
+    /// Returns whether it hydrates a definition whose transaction has not committed.
+    pub fn is_staged(&self) -> bool {
+        self.valid_from.is_none() && self.staging_token.is_some()
+    }
+
     /// Returns the number of hash ranges.
     pub fn get_range_count(&self) -> u32 {
         self.replicas.len() as u32
@@ -141,6 +152,10 @@ pub enum LayoutChange {
         /// Its stages. Without any, it runs as one partition.
         plan: Option<Arc<PhysicalPlan>>,
     },
+    /// Assigns the generation that was just added to the staged definition with this token.
+    Stage(u64),
+    /// Removes the generation that hydrates.
+    Cancel,
 }
 
 impl Metadata {
@@ -157,6 +172,7 @@ impl Metadata {
                     valid_from: generations.is_empty().then_some(timestamp),
                     plan: plan.clone(),
                     replicas: vec![Vec::new(); *range_count as usize],
+                    staging_token: None,
                 });
             }
             LayoutChange::SetReplicas { generation: id, index, nodes } => {
@@ -169,8 +185,16 @@ impl Metadata {
                 generation.expect("the leader plans only existing generations").plan.clone_from(plan);
             }
             LayoutChange::Switch => {
-                generations.iter_mut().for_each(|generation| _ = generation.valid_from.get_or_insert(timestamp));
+                for generation in generations.iter_mut().filter(|generation| generation.valid_from.is_none()) {
+                    generation.valid_from = Some(timestamp);
+                    // Streams need its changes at `timestamp`, also if this cut has added it.
+                    generation.created_at = generation.created_at.min(timestamp.saturating_sub(1));
+                }
             }
+            LayoutChange::Stage(token) => {
+                generations.last_mut().expect("the leader has added a generation").staging_token = Some(*token);
+            }
+            LayoutChange::Cancel => generations.retain(|generation| generation.valid_from.is_some()),
             LayoutChange::Retire => drop(generations.remove(0)),
             LayoutChange::Drop => generations.clear(),
         }
@@ -185,7 +209,8 @@ impl Metadata {
         layouts.remove(&view);
         if !nodes.is_empty() {
             let replicas = vec![nodes.to_vec()];
-            let generation = Generation { id: 0, created_at: 0, valid_from: Some(0), plan: None, replicas };
+            let generation =
+                Generation { id: 0, created_at: 0, valid_from: Some(0), plan: None, replicas, staging_token: None };
             layouts.insert(view, Layout(vec![generation]));
         }
     }

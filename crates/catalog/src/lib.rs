@@ -1,11 +1,12 @@
 //! The catalog: schemas, clusters, roles and items. [`metadata`] adds the nodes and the placement of data.
 //!
 //! The catalog is a deterministic state machine. Every node applies the same [`CatalogOp`]s in the same order and
-//! reaches the same state. Invariants: an item's dependencies exist and have smaller identifiers, names are unique
+//! reaches the same state. Invariants: an item's dependencies exist and form no cycle, names are unique
 //! within a schema, and identifiers are never reused.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod alter;
 mod apply;
 mod archives;
 mod capacity;
@@ -17,6 +18,7 @@ mod decode;
 mod dependencies;
 mod environment;
 mod format;
+mod graph;
 mod guards;
 mod history;
 mod item;
@@ -27,6 +29,7 @@ mod parts;
 mod physical_plan;
 mod privileges;
 mod read_set;
+mod replacement;
 mod reservations;
 mod restore;
 mod row_order;
@@ -42,12 +45,12 @@ use serde::{Deserialize, Serialize};
 use tidemark_repr::{ClusterId, CollectionId, LogId, PartitionId};
 
 pub use apply::{CatalogOp, GrantTarget, RoleOptions};
-pub use apply::{SYSTEM_SCHEMAS, check_column_count};
+pub use apply::{SYSTEM_SCHEMAS, build_dependency_error, check_column_count};
 pub use capacity::{CatalogCapacity, count_message_bytes};
 pub use conditions::{CatalogCondition, RelationScope};
 pub use decode::{build_failing_plan, decode_with_definitions, has_load_error, is_failing_plan};
 pub use dependencies::CatalogDependencies;
-pub use environment::{ViewEnvironment, ViewInput};
+pub use environment::{InputItem, ViewEnvironment, ViewInput};
 pub use format::{format_create_table, format_name, format_options, format_retention};
 pub use guards::build_concurrent_ddl_error;
 pub use history::{MAX_HISTORY_BYTES, build_unreadable_error};
@@ -57,6 +60,7 @@ pub use parts::find_input_arities;
 pub use physical_plan::{HotKeys, PhysicalPlan, StagePlan};
 pub use privileges::{RoleIdentity, build_dropped_error};
 pub use read_set::{CatalogReadSet, SystemReads};
+pub use replacement::{Revision, STAGING_LEASE_MS, StagedView, StagingOp};
 pub use reservations::IdKind;
 pub use restore::RestoreStep;
 pub use row_order::{OrderOrigin, RowOrder};
@@ -109,6 +113,10 @@ pub struct Catalog {
     /// Present only between the decoding of an earlier format and [`CatalogOp::UpgradeHistory`].
     #[serde(default)]
     change_times: Option<Arc<history::ChangeTimes>>,
+    #[serde(default)]
+    replacements: replacement::Replacements,
+    #[serde(skip)]
+    dependents: graph::DependentIndex,
     /// See [`Self::with_privileges_of`].
     #[serde(skip)]
     current: Option<Arc<Catalog>>,
@@ -152,6 +160,8 @@ impl Default for Catalog {
             reservations: Arc::default(),
             history: history::CatalogHistory::default(),
             change_times: None,
+            replacements: replacement::Replacements::default(),
+            dependents: graph::DependentIndex::default(),
             current: None,
         }
     }
@@ -193,7 +203,7 @@ impl Catalog {
         Self { version: self.version, items, ..Self::default() }
     }
 
-    /// Returns all items by identifier, which puts each after its dependencies.
+    /// Returns all items by identifier.
     pub fn list_items(&self) -> impl DoubleEndedIterator<Item = &Arc<Item>> {
         self.items.values()
     }
@@ -224,27 +234,6 @@ impl Catalog {
         let key_columns = self.get_item(collection).map(|item| item.get_key_columns());
         let indexes = self.list_indexes(collection).map(|(_, index)| index.columns.as_slice());
         key_columns.filter(|columns| !columns.is_empty()).into_iter().chain(indexes)
-    }
-
-    /// Returns `id` and every item that it depends on, transitively.
-    pub fn list_transitive_dependencies(&self, id: CollectionId) -> Vec<&Arc<Item>> {
-        self.list_reachable_items(id, |_| true)
-    }
-
-    /// Returns `id` and, transitively, the dependencies of each returned item for which `is_expanded` holds.
-    pub fn list_reachable_items(&self, id: CollectionId, is_expanded: impl Fn(&Item) -> bool) -> Vec<&Arc<Item>> {
-        let mut pending = BTreeSet::from([id]);
-        let mut items = Vec::new();
-        // Dependencies have smaller identifiers, so descending order visits each item once.
-        while let Some(next) = pending.pop_last() {
-            if let Some(item) = self.items.get(&next) {
-                if is_expanded(item) {
-                    pending.extend(&item.dependencies);
-                }
-                items.push(item);
-            }
-        }
-        items
     }
 
     /// Returns the tables that `id` reads, transitively. A table is its own base table.

@@ -54,6 +54,7 @@ impl Catalog {
 
     /// Inserts the `items` that [`Self::remove_items`] has removed.
     pub fn insert_items(&mut self, items: Vec<Arc<Item>>) {
+        self.dependents = Default::default();
         self.items.extend(items.into_iter().map(|item| (item.id, item)));
     }
 }

@@ -6,7 +6,7 @@
 //! A view, plain or materialized, reads with the privileges that its owner has.
 //!
 //! A read of earlier definitions is checked against the [current](Catalog::get_current) grants, so a revocation covers all
-//! times. A grant does too, except for the replaced definitions of plain views, which can show what the grant was not meant to.
+//! times. A grant does too, except for the replaced definitions of views, which can show what the grant was not meant to.
 
 use std::collections::BTreeSet;
 
@@ -130,10 +130,15 @@ impl Catalog {
     /// one of those views has been replaced, and before that `user` could not read `root` or an owner could not read it.
     fn check_view_definitions(&self, user: &str, root: &Item) -> SqlResult<()> {
         let current = self.get_current();
+        let is_replaced = |item: &Item| {
+            current.get_item(item.id).is_none_or(|later| {
+                item.as_table().is_none() && later.revision.definition_number != item.revision.definition_number
+            })
+        };
         let (mut pending, mut visited) = (vec![root], BTreeSet::new());
         while let Some(view) = pending.pop() {
             let successor = self.find_successor(view).unwrap_or(view);
-            if current.get_item(view.id).is_none() && !current.has_ownership(user, &successor.owner) {
+            if is_replaced(view) && !current.has_ownership(user, &successor.owner) {
                 let is_same_role = self.identify_role(user) == current.identify_role(user);
                 if !is_same_role || !self.has_privilege(user, Privilege::Select, &root.owner, &root.grants) {
                     return Err(build_item_denial(root));
@@ -147,7 +152,7 @@ impl Catalog {
                     None => return Err(build_dropped_error(input)),
                 }
                 // A grant on the successor of a replaced `input` does not cover the earlier definition.
-                if current.get_item(input.id).is_none() {
+                if is_replaced(input) {
                     self.check_view_input(view, input)?;
                 }
                 pending.extend(visited.insert(input.id).then_some(input.as_ref()));

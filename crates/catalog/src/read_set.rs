@@ -103,10 +103,25 @@ impl CatalogReadSet {
 
     /// Returns whether the statement has the same plan in `catalog`.
     pub fn is_unchanged(&self, catalog: &Catalog) -> bool {
-        let has_definition = |Definition { item, indexes, .. }: &Definition| {
+        self.holds_with(catalog, |Definition { item, indexes, .. }| {
             catalog.get_item(item.id).is_some_and(|other| Arc::ptr_eq(item, other))
                 && list_index_ids(catalog, item.id).eq(indexes.iter().copied())
-        };
+        })
+    }
+
+    /// Like [`Self::is_unchanged`] for a subscription, whose plan has only the columns and the key of a materialized view.
+    pub fn is_unchanged_for_streams(&self, catalog: &Catalog) -> bool {
+        self.holds_with(catalog, |Definition { item, .. }| {
+            catalog.get_item(item.id).is_some_and(|other| {
+                Arc::ptr_eq(item, other)
+                    || item.as_materialized_view().is_some()
+                        && (item.get_columns(), item.get_key_columns())
+                            == (other.get_columns(), other.get_key_columns())
+            })
+        })
+    }
+
+    fn holds_with(&self, catalog: &Catalog, has_definition: impl Fn(&Definition) -> bool) -> bool {
         !self.reads_whole_catalog
             && self.definitions.values().all(has_definition)
             && self.conditions.iter().all(|condition| catalog.check_condition(condition).is_ok())
@@ -119,14 +134,17 @@ impl CatalogReadSet {
         })
     }
 
-    /// Returns whether a name means a newer item in `catalog`, or a relation has gained an index or a column. Unlike the
+    /// Returns whether a name means a newer item in `catalog`, or a relation has a later name, revision, index or column. Unlike the
     /// negation of [`Self::is_unchanged`], it is false for an earlier catalog and for another copy of the same one.
     pub fn has_later_definition(&self, catalog: &Catalog) -> bool {
         let means_newer_item = |lookup| catalog.repeat_lookup(lookup).map(|item| item.id) > lookup.get_found_item();
         self.conditions.iter().any(means_newer_item)
             || self.definitions.values().any(|Definition { item, indexes, .. }| {
-                catalog.get_item(item.id).is_some_and(|later| later.get_columns().len() > item.get_columns().len())
-                    || list_index_ids(catalog, item.id).max() > indexes.iter().copied().max()
+                catalog.get_item(item.id).is_some_and(|later| {
+                    later.get_columns().len() > item.get_columns().len()
+                        || later.revision.number > item.revision.number
+                        || later.renamed_at > item.renamed_at
+                }) || list_index_ids(catalog, item.id).max() > indexes.iter().copied().max()
             })
     }
 
@@ -145,7 +163,9 @@ impl CatalogReadSet {
         let describe_definition = |(id, used_column_count): (CollectionId, usize)| {
             let item = committed.get_item(id)?;
             let column_count = used_column_count.min(item.get_columns().len());
-            let is_changed = earlier.get_item(id).is_none_or(|earlier| earlier.get_columns().len() < column_count);
+            let is_changed = earlier.get_item(id).is_none_or(|earlier| {
+                earlier.get_columns().len() < column_count || earlier.revision.changed_at != item.revision.changed_at
+            });
             is_changed.then(|| format!("{} {}", item.kind.get_type(), item.name))
         };
         let has_other_system_rows = self.system_reads >= SystemReads::Schemas
@@ -177,6 +197,7 @@ impl CatalogReadSet {
                     schemas.extend(path.iter().map(String::as_str));
                     names.insert(name);
                 }
+                CatalogCondition::ItemName { name, .. } => drop(names.insert(&name.item)),
                 _ => {}
             }
         }
@@ -185,6 +206,8 @@ impl CatalogReadSet {
             ObjectVersion::Item(id, item) => {
                 self.definitions.contains_key(id) || item.as_ref().is_some_and(|item| names.contains(&item.name.item))
             }
+            ObjectVersion::Name(id, name, _) => self.definitions.contains_key(id) || names.contains(&name.item),
+            ObjectVersion::Revision(id, _) => self.definitions.contains_key(id),
             ObjectVersion::Schema(name, _) => reads_schemas || schemas.contains(name.as_str()),
             ObjectVersion::Grant(GrantTarget::Schema(name), grantee, _) => {
                 reads_schemas || (schemas.contains(name.as_str()) && roles.contains(grantee.as_str()))
@@ -198,10 +221,12 @@ impl CatalogReadSet {
         last_change.map_or(catalog.get_history_since(), |(_, (timestamp, _))| timestamp).max(restore_end)
     }
 
-    /// Adds the inputs of each materialized view that `catalog` has and `committed` lacks. Such a view is computed at the
+    /// Adds the inputs of each materialized view that `catalog` has and `committed` lacks or has in another revision. Such a view is computed at the
     /// timestamp of its transaction, and counts as using every column of its inputs.
     pub fn expand_uncommitted_views(&mut self, catalog: &Catalog, committed: &Catalog) {
-        let is_uncommitted = |item: &Item| committed.get_item(item.id).is_none();
+        let is_uncommitted = |item: &Item| {
+            committed.get_item(item.id).is_none_or(|other| item.as_table().is_none() && other.revision != item.revision)
+        };
         let is_computed = |item: &Item| !item.is_collection() || is_uncommitted(item);
         let items = self.definitions.values().map(|definition| &definition.item);
         let views = items.filter(|item| item.as_materialized_view().is_some() && is_uncommitted(item));
@@ -211,10 +236,11 @@ impl CatalogReadSet {
         }
     }
 
-    /// Lists the conditions under which each relation name keeps its meaning until a write commits. They are facts of the
+    /// Lists the conditions under which each relation name and definition keeps its meaning until a write commits. They are facts of the
     /// `committed` catalog, because they are checked before the transaction's own DDL is applied.
     pub fn list_name_conditions(&self, committed: &Catalog) -> Vec<CatalogCondition> {
-        let mut conditions = Vec::new();
+        let items = self.definitions.keys().filter_map(|id| committed.get_item(*id));
+        let mut conditions = Vec::from_iter(items.map(|item| item.build_revision_condition()));
         for condition in &self.conditions {
             match condition {
                 CatalogCondition::ItemName { name, .. } => {

@@ -57,6 +57,7 @@ impl Catalog {
     /// Returns the first step of a restore of this catalog.
     pub fn build_restore_start(&self) -> RestoreStep {
         let mut source = Self { items: OrdMap::new(), indexes: OrdMap::new(), ..self.clone() };
+        (source.replacements, source.dependents) = Default::default();
         let remove_items = |schema: &Schema| Arc::new(Schema { items: OrdMap::new(), ..schema.clone() });
         source.schemas = self.list_schemas().map(|(name, schema)| (name.to_owned(), remove_items(schema))).collect();
         source.restores.default_cluster = self.get_default_cluster().map(|cluster| cluster.id);
@@ -267,6 +268,10 @@ pub(crate) fn set_id_offset(item: &mut Item, id_offset: u32) {
     let translate_id = |id: CollectionId| CollectionId(id.0 + difference);
     (item.id, item.id_offset) = (translate_id(item.id), id_offset);
     item.dependencies = item.dependencies.iter().copied().map(translate_id).collect();
+    item.list_inputs_mut()
+        .iter_mut()
+        .flat_map(|input| &mut input.item)
+        .for_each(|input| input.id = translate_id(input.id));
     match &mut item.kind {
         ItemKind::Table(_) => {}
         ItemKind::Index(index) => index.on = translate_id(index.on),

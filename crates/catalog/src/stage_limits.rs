@@ -114,6 +114,7 @@ mod tests {
         let output = StagePlan { relation: RelationExpr::new_unit().filter(vec![predicate]), is_split: true };
         let plan = PhysicalPlan { exchanges: Vec::new(), output, columns: None, hot_keys: HotKeys::new() };
         Generation {
+            staging_token: None,
             id: 70_000,
             created_at: u64::MAX,
             valid_from: Some(300),

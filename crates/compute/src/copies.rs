@@ -32,6 +32,8 @@ pub(crate) fn define_copy(metadata: &Metadata, node: NodeId, partition: Partitio
         cluster: ClusterId(0),
         retain_history_ms: 0,
         partition_count: None,
+        column_timestamps: Vec::new(),
+        has_replaced_key: false,
     };
     Some(Arc::new(Item { kind: ItemKind::MaterializedView(view), created_at: copy.created_at, ..Item::clone(item) }))
 }

@@ -6,17 +6,19 @@ use tidemark_client::IdleReader;
 use tidemark_dataplane::HostedPartition;
 use tidemark_repr::Timestamp;
 
+use crate::definition_gate::DefinitionGate;
 use crate::view::View;
 
 /// One build of a view, as the reader of its inputs.
 pub(crate) struct IdleView {
     pub view: Arc<View>,
     pub partition: Arc<HostedPartition>,
+    pub gate: Arc<DefinitionGate>,
 }
 
 impl IdleReader for IdleView {
     fn may_sleep(&self) -> bool {
-        true
+        self.view.get_partition_id().is_copy() || self.gate.get_end() == Timestamp::MAX
     }
 
     fn follow_shared_upper(&self, id: u64, upper: Timestamp) {
@@ -30,7 +32,8 @@ impl IdleReader for IdleView {
         self.view.worker.reporter.update_frontiers(|frontiers| frontiers.advance_shared_upper(id, upper));
     }
 
-    fn leave_shared_upper(&self, id: u64, _upper: Timestamp) {
+    fn leave_shared_upper(&self, id: u64, upper: Timestamp) {
+        self.gate.set_upper(upper);
         metrics::gauge!("tidemark_compute_idle_views").decrement(1);
         self.partition.leave_shared_upper(id);
         self.view.update_frontiers(|frontiers, partition| frontiers.leave_shared_upper(partition));

@@ -12,6 +12,7 @@
 
 mod backlog;
 mod copies;
+mod definition_gate;
 mod error_set;
 mod frontiers;
 mod history;
@@ -25,6 +26,7 @@ mod replay_plan;
 mod skipping;
 mod stage;
 mod transaction_snapshots;
+mod transition;
 mod view;
 mod view_memory;
 mod worker;

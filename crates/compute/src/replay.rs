@@ -141,7 +141,11 @@ impl<'a> Replay<'a> {
         mut advance: StreamAdvance,
         stall_timeout: Duration,
     ) -> Timestamp {
-        let limit = pipeline.get_next_wakeup().unwrap_or(Timestamp::MAX).min(self.attempt.last);
+        let limit = pipeline
+            .get_next_wakeup()
+            .unwrap_or(Timestamp::MAX)
+            .min(self.attempt.last)
+            .min(pipeline.get_definition_end());
         let mut stream = pipeline.into_stream();
         while let Some(stream) = stream.as_mut().filter(|_| advance.updates.is_empty() && advance.upper < limit) {
             let Ok(Ok(next)) = tokio::time::timeout(stall_timeout, stream.recv()).await else { break };

@@ -9,8 +9,8 @@
 //! The task runs in the background of the pool until the view has caught up, so hydration delays no current view.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -32,7 +32,6 @@ use crate::backlog::BacklogTimer;
 use crate::history::{repair_damaged_files, restore_history};
 use crate::hydration::append_batch;
 use crate::hydration::snapshot_start::SnapshotStart;
-use crate::idle::IdleView;
 use crate::load::LoadMeter;
 use crate::pipeline::{Pipeline, PipelineError};
 use crate::skipping::Skipper;
@@ -61,6 +60,7 @@ const PROGRESS_REPORT_WORK: Work = 5 * QUOTA;
 /// One partition of a materialized view or of a serving copy that is placed on this worker.
 pub(crate) struct View {
     pub worker: Arc<Worker>,
+    pub weak_self: Weak<Self>,
     partition: PartitionId,
     pub item: Arc<Item>,
     /// The inputs at the time of the placement. A whole catalog per view would take memory quadratic in their number.
@@ -87,11 +87,17 @@ pub(crate) struct View {
 }
 
 impl View {
-    pub fn new(worker: Arc<Worker>, partition: PartitionId, item: Arc<Item>, metadata: &Metadata) -> Self {
+    pub fn new(worker: Arc<Worker>, partition: PartitionId, item: Arc<Item>, metadata: &Metadata) -> Arc<Self> {
         let inputs = item.as_materialized_view().into_iter().flat_map(|view| view.plan.list_collections());
-        let (catalog, generation) =
-            (metadata.catalog.extract_items(inputs), metadata.get_generation(partition).cloned());
-        Self {
+        let generation = metadata.get_generation(partition).cloned();
+        let staged = generation
+            .as_ref()
+            .filter(|generation| generation.is_staged())
+            .and(metadata.catalog.get_staged_view(item.id));
+        let catalog =
+            staged.map_or_else(|| metadata.catalog.extract_items(inputs), |staged| staged.build_input_catalog());
+        Arc::new_cyclic(|weak_self| Self {
+            weak_self: weak_self.clone(),
             worker,
             partition,
             item,
@@ -106,7 +112,7 @@ impl View {
             meter: Mutex::default(),
             row_bytes_before_step: Mutex::default(),
             task_control: TaskControl::new_batched(Priority::Background),
-        }
+        })
     }
 
     pub fn get_partition_id(&self) -> PartitionId {
@@ -243,7 +249,7 @@ impl View {
         assert!(upper > current_upper, "the upper of {} moves from {current_upper} to {upper}", self.item.name);
     }
 
-    fn report_upper(&self, upper: Timestamp) {
+    pub fn report_upper(&self, upper: Timestamp) {
         self.update_frontiers(|frontiers, id| frontiers.advance_partition(id, upper));
     }
 
@@ -324,16 +330,17 @@ impl View {
 
     /// Loads the snapshot at `as_of`, or later if the view is served elsewhere, and follows the inputs until something fails.
     async fn run_build(self: &Arc<Self>, as_of: Timestamp) -> Result<Infallible, PipelineError> {
-        let started_at = Instant::now();
+        let (started_at, end) = (Instant::now(), self.find_definition_end());
+        let as_of = end.map_or(as_of, |end| as_of.min(end - 1));
         self.report_hydrating(as_of);
-        let movable_view = self.is_served_elsewhere().then(|| self.clone());
+        // The output of a staged generation has a fixed time, which its other stages must have too.
+        let is_staged =
+            self.worker.control.get_metadata().get_generation(self.partition).is_some_and(Generation::is_staged);
+        let movable_view = (end.is_none() && !is_staged && self.is_served_elsewhere()).then(|| self.clone());
         // Reads park at a partition that is registered, which needs its time.
         let fixed_partition = movable_view.is_none().then(|| self.register_partition(as_of));
         let get_partition = |as_of| Arc::new(fixed_partition.unwrap_or_else(|| self.register_partition(as_of)));
-        let mut pipeline = match Pipeline::open(self, SnapshotStart { as_of, movable_view }) {
-            Ok(pipeline) => pipeline,
-            Err(error) => return Ok(self.serve_error(&get_partition(as_of), as_of, error).await),
-        };
+        let mut pipeline = Pipeline::open(self, SnapshotStart { as_of, movable_view })?;
         let hydration_guard = self.worker.hydrating_views.subscribe();
         let inputs = pipeline.inputs.clone();
         let mut advance = tokio::select! {
@@ -362,7 +369,7 @@ impl View {
             pool::spawn_task(TaskControl::new_batched(Priority::Background), self.clone().report_completion());
         let mut is_promoted = false;
         self.promote_if_current(partition.get_store().get_upper(), &mut is_promoted);
-        pipeline.set_idle_reader(IdleView { view: self.clone(), partition: partition.clone() });
+        pipeline.set_idle_reader(self.clone(), partition.clone());
         let (view, idle_partition) = (self.clone(), partition.clone());
         let (mut idle_working_set, mut step_working_set) = (WorkingSet::default(), WorkingSet::default());
         pipeline.set_progress_handler(move |upper| {
@@ -436,8 +443,11 @@ impl View {
     /// Returns whether the partition's generation has not taken over yet, and no archive needs its changes.
     fn is_pending(&self) -> bool {
         let metadata = self.worker.control.get_metadata();
-        metadata.get_generation(self.partition).is_some_and(|generation| generation.valid_from.is_none())
-            && metadata.catalog.get_item(self.item.id).is_some_and(|item| item.get_retain_history_ms() == 0)
+        metadata.get_generation(self.partition).is_some_and(|generation| {
+            generation.is_staged()
+                || generation.valid_from.is_none()
+                    && metadata.catalog.get_item(self.item.id).is_some_and(|item| item.get_retain_history_ms() == 0)
+        })
     }
 
     fn apply_advance(
@@ -526,18 +536,10 @@ impl View {
         load
     }
 
-    /// Makes `error`, which every replica gets from the same definition, the view's contents.
-    async fn serve_error(
-        self: &Arc<Self>,
-        partition: &Arc<HostedPartition>,
-        as_of: Timestamp,
-        error: SqlError,
-    ) -> Infallible {
-        tracing::error!(view = %self.item.name, %error, "the view cannot be planned");
-        partition.append(UpdateBatch { timestamp: as_of, errors: vec![(error, 1)], ..UpdateBatch::default() });
-        self.advance_upper(partition, Timestamp::MAX);
-        let _history_task = self.spawn_history_task(partition, as_of);
-        serve_snapshot_requests(self.clone(), partition.get_snapshot_requests()).await
+    /// Returns the time at which the definition of the partition's generation was replaced.
+    fn find_definition_end(&self) -> Option<Timestamp> {
+        let metadata = self.worker.control.get_metadata();
+        metadata.catalog.find_generation_definition(self.item.id, metadata.get_generation(self.partition)?)?.0
     }
 
     /// Returns when all replicas of an input view start after the snapshot. Such a replica was rebuilt

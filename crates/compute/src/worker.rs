@@ -120,12 +120,14 @@ impl Placements {
     fn start_view(&mut self, id: PartitionId, metadata: &Metadata, frontiers: &mut WorkerFrontiers) {
         let item = match id.is_copy() {
             true => define_copy(metadata, self.worker.control.get_node_id(), id),
-            false => metadata.catalog.get_item(id.collection).cloned(),
+            false => metadata.get_generation(id).and_then(|generation| {
+                Some(metadata.catalog.find_generation_definition(id.collection, generation)?.1.clone())
+            }),
         };
         let Some(item) = item else {
             return;
         };
-        let view = Arc::new(View::new(self.worker.clone(), id, item, metadata));
+        let view = View::new(self.worker.clone(), id, item, metadata);
         let is_new = self.previous_metadata.as_ref().is_some_and(|previous| previous.get_replicas(id).is_empty());
         // Views that are placed together start at one timestamp, so their snapshots can share scans.
         let as_of = view.select_first_as_of(is_new && !id.is_copy());
@@ -149,7 +151,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         host: host.clone(),
         view_memory: ViewMemory::new(config.total_view_memory_limit_bytes),
         view_snapshots: SnapshotBudget::new(streams.clone()),
-        replay_snapshots: SnapshotBudget::new(streams),
+        replay_snapshots: SnapshotBudget::new(streams.clone()),
         input_sinces: InputSinces::new(IntrospectionClient::new(&context)),
         reporter: FrontierReporter::new(control.clone(), host),
         hydrating_views: watch::Sender::new(()),
@@ -174,6 +176,8 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
     metadata_watch.mark_changed();
     let mut utilization_timer = tokio::time::interval(MAINTENANCE_INTERVAL);
     utilization_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut closed_watch = control.watch_closed();
+    closed_watch.mark_changed();
     let mut sample_timer = tokio::time::interval(SAMPLE_INTERVAL);
     sample_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut memory_timer = tokio::time::interval(MAINTENANCE_INTERVAL);
@@ -182,6 +186,11 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
     loop {
         tokio::select! {
             biased;
+            changed = closed_watch.changed() => {
+                changed.context("the feed of cuts has ended")?;
+                let closed = *closed_watch.borrow_and_update();
+                streams.set_idle_limit(closed.timestamp + 1, closed.metadata_version);
+            }
             changed = metadata_watch.changed() => {
                 changed.context("the metadata feed has ended")?;
                 let metadata = metadata_watch.borrow_and_update().clone();

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tidemark_catalog::metadata::{Generation, Layout, LayoutChange, Metadata, MetadataChange};
-use tidemark_catalog::{HotKeys, Item, MAX_PARTITION_COUNT, MaterializedView, PhysicalPlan, count_message_bytes};
+use tidemark_catalog::{
+    HotKeys, Item, MAX_PARTITION_COUNT, MaterializedView, PhysicalPlan, StagedView, StagingOp, count_message_bytes,
+};
 use tidemark_protocol::operation::Cause;
 use tidemark_repr::{CollectionId, Stage, Timestamp};
 use tidemark_timeline::{Compaction, FrontierMerger, HoldKind};
@@ -16,6 +18,7 @@ use crate::loads::{Period, SATURATED_PERCENT, ViewLoads};
 use crate::partition_count::{CountPolicy, choose_first_count, is_skewed};
 use crate::placement::{CATCH_UP_MARGIN_MS, WorkerHealth};
 use crate::reconciler::CostModel;
+use crate::replacements::build_staging_change;
 use crate::stage_planning::{PlanQueue, PlanRequest};
 use crate::view_placement::ClusterWorkers;
 
@@ -123,6 +126,12 @@ impl GenerationPolicy {
         for item in metadata.catalog.list_items() {
             let Some(view) = item.as_materialized_view() else { continue };
             let layout = metadata.layouts.get(&item.id);
+            if let Some((layout, staged)) = layout.zip(metadata.catalog.get_staged_view(item.id))
+                && !needs_one_output(item, layout.get_current())
+            {
+                changes.extend(self.advance_staging(staged, layout, review, &mut last_generation).unwrap_or_default());
+                continue;
+            }
             let shape = match layout.map(|layout| (layout, self.find_next_shape(item, layout, review))) {
                 None => {
                     Shape { range_count: choose_first_range_count(review.get_costs(), view), hot_keys: HotKeys::new() }
@@ -146,6 +155,52 @@ impl GenerationPolicy {
             changes.push(build_addition(item, if needs_id { last_generation } else { 0 }, &shape, plan));
         }
         (changes, repartitions)
+    }
+
+    /// Returns the next changes towards a generation that has caught up with the `staged` definition. As for a new view, a
+    /// session waits for it, so it starts without waiting for spare capacity.
+    fn advance_staging(
+        &mut self,
+        staged: &StagedView,
+        layout: &Layout,
+        review: &Review<impl WorkerHealth>,
+        last_generation: &mut u32,
+    ) -> Option<Vec<MetadataChange>> {
+        let (item, token, current) = (&staged.item, staged.token, layout.get_current());
+        let change_layout = |change| MetadataChange::ChangeLayout(item.id, change);
+        if let Some(pending) = layout.get_pending().filter(|pending| pending.is_staged()) {
+            let is_ready = staged.outcome.is_none() && review.has_caught_up(item, pending, current);
+            let outcome =
+                is_ready.then(|| build_staging_change(StagingOp::SetOutcome { token, id: item.id, outcome: Ok(()) }));
+            return Some(
+                outcome.into_iter().chain(review.find_retirement(item.id, layout).map(change_layout)).collect(),
+            );
+        }
+        let starts = Vec::from_iter(layout.list_generations().iter().filter_map(|generation| generation.valid_from));
+        if starts.len() >= MAX_GENERATION_COUNT {
+            // Its successor computes the times that holds still need.
+            return (starts[1] + OVERLOAD_LAG_MS < review.published).then(|| vec![change_layout(LayoutChange::Retire)]);
+        }
+        let view = item.as_materialized_view()?;
+        let current_count = current.get_range_count().min(find_max_range_count(review.metadata, view)?);
+        let range_count =
+            view.partition_count.unwrap_or(choose_first_range_count(review.get_costs(), view).max(current_count));
+        let shape = Shape { range_count, hot_keys: HotKeys::new() };
+        let mut plan = None;
+        if range_count > 1 {
+            let request = PlanRequest {
+                catalog: staged.build_input_catalog().into(),
+                item: item.clone(),
+                hot_keys: HotKeys::new(),
+            };
+            plan = self
+                .plans
+                .take_or_request(request)?
+                .plan
+                .filter(|plan| self.reserve_stage_bytes(review.metadata, plan));
+        }
+        *last_generation += 1;
+        Some(vec![build_addition(item, *last_generation, &shape, plan), change_layout(LayoutChange::Stage(token))])
     }
 
     /// Returns the change that adds the generation of `repartition` to `metadata`, or else requests its stages.
@@ -279,13 +334,20 @@ impl<Health: WorkerHealth> Review<'_, Health> {
             metrics::counter!("tidemark_view_repartitionings_total").increment(1);
             return Some(LayoutChange::Switch);
         }
+        self.find_retirement(view, layout)
+    }
+
+    fn find_retirement(&self, view: CollectionId, layout: &Layout) -> Option<LayoutChange> {
         let [oldest, successor, ..] = layout.list_generations() else { return None };
         // The partitions of a generation start at any time up to the switch.
         let is_unread = successor.valid_from.is_some_and(|switch_time| self.oldest_read >= switch_time);
         let is_overloaded = self.is_behind(view, oldest);
-        let has_ended = successor
-            .valid_from
-            .is_some_and(|switch_time| switch_time < self.published && self.is_archived(view, switch_time));
+        // A former definition can have lost its inputs, and then never reaches the switch.
+        let is_replaced =
+            self.metadata.catalog.find_generation_definition(view, oldest).is_some_and(|(end, _)| end.is_some());
+        let has_ended = successor.valid_from.is_some_and(|switch_time| {
+            switch_time < self.published && (self.is_archived(view, switch_time) || is_replaced && is_overloaded)
+        });
         (has_ended && (is_unread || is_overloaded)).then_some(LayoutChange::Retire)
     }
 

@@ -29,6 +29,7 @@ mod peers;
 mod placement;
 mod reconciler;
 mod register;
+mod replacements;
 mod serving_ranges;
 mod serving_zones;
 mod slow_replicas;

@@ -431,7 +431,7 @@ impl Compiler<'_> {
 
 /// Refuses a materialized view that no dataflow can maintain.
 fn check_maintainable(operation: &CatalogOp, catalog: &Catalog) -> SqlResult<()> {
-    if let CatalogOp::CreateItem { kind, .. } = operation
+    if let CatalogOp::CreateItem { kind, .. } | CatalogOp::ReplaceDefinition { kind, .. } = operation
         && let ItemKind::MaterializedView(view) = kind.as_ref()
     {
         tidemark_dataflow::Dataflow::new(&tidemark_sql::optimizer::optimize_dataflow(view.plan.clone(), catalog))?;

@@ -128,12 +128,10 @@ pub fn list_clock_comparisons<'a>(scalars: impl Iterator<Item = &'a ScalarExpr>)
 
 /// Replaces each view that a temporal filter feeds with a binding of its definition, behind a barrier.
 fn expand_temporal_views(mut plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
-    let find_view = |plan: &RelationExpr| -> Option<(CollectionId, &RelationExpr)> {
-        // A view's inputs have lower identifiers, so each is bound once, outside all its readers.
-        let view = plan.list_collections().into_iter().rfind(|id| catalog.is_temporal(*id))?;
-        Some((view, find_definition(catalog, view)?))
-    };
-    while let Some((view, definition)) = find_view(&plan) {
+    // Each view is bound once, outside all its readers.
+    for view in catalog.sort_dependencies(plan.list_collections(), |_| true).iter().rev().map(|item| item.id) {
+        let is_expanded = |_: &_| catalog.is_temporal(view) && plan.list_collections().contains(&view);
+        let Some(definition) = find_definition(catalog, view).filter(is_expanded) else { continue };
         // The binder counts up from zero.
         let id = LocalId(u32::MAX - view.0);
         plan.visit_mut(&mut |operator| match *operator {

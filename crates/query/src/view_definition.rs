@@ -52,21 +52,26 @@ pub(crate) async fn evaluate_definition(
     Ok(rows.iter().map(|row| (&**row, 1)).collect())
 }
 
-/// Fails as a read of one of the stored `views` would, and transfers no row.
-pub(crate) async fn probe_views(
-    views: impl Iterator<Item = CollectionId>,
-    context: &StatementContext<'_>,
-    source: &impl ReadSource,
-) -> SqlResult<()> {
+/// Returns peeks that have the errors of `views` and no rows.
+pub(crate) fn build_probes(views: impl IntoIterator<Item = CollectionId>) -> Vec<Peek> {
     let plan = Arc::new(PeekPlan { mfp: Mfp::new(0), reduction: Reduction::Limit(0) });
     let build_peek = |collection| Peek {
         partition: PartitionId::new(collection, 0),
         unchanged_since: None,
         selection: Selection::All,
         plan: Some(plan.clone()),
-        max_bytes: context.memory_limit_bytes,
+        max_bytes: 0,
     };
-    let peeks: Vec<Peek> = views.map(build_peek).collect();
+    views.into_iter().map(build_peek).collect()
+}
+
+/// Fails as a read of one of the stored `views` would, and transfers no row.
+pub(crate) async fn probe_views(
+    views: impl Iterator<Item = CollectionId>,
+    context: &StatementContext<'_>,
+    source: &impl ReadSource,
+) -> SqlResult<()> {
+    let peeks = build_probes(views);
     // As lookups of no key, the peeks need not wait for a lagging view.
     let to_lookup = |peek: &Peek| KeyedPeek { peek: peek.clone(), lookup: Some(Default::default()) };
     let rebuild_peeks = || Some(peeks.iter().map(to_lookup).collect());

@@ -310,6 +310,19 @@ pub struct DdlPlan {
     pub tag: &'static str,
     /// Notices for the client.
     pub notices: Vec<String>,
+    /// What the transaction runs after `operations`, in order.
+    pub steps: Vec<DdlStep>,
+}
+
+/// A part of DDL that reads or writes rows.
+#[derive(Clone, Debug)]
+pub enum DdlStep {
+    /// Fails with the error if the query, which selects the rows of the table that violate a new constraint, has a row.
+    Validate(tidemark_repr::CollectionId, String, tidemark_repr::SqlError),
+    /// Waits until this materialized view has reached the transaction's timestamp.
+    WaitForView(tidemark_repr::CollectionId),
+    /// Runs an `INSERT`.
+    Insert(String),
 }
 
 /// A statement that concerns only the session. Setting names are lower case.

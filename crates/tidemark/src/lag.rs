@@ -109,8 +109,7 @@ impl Diagnosis<'_> {
     fn find_lags(&self) -> BTreeMap<CollectionId, Lag> {
         let mut lags = BTreeMap::<CollectionId, Lag>::new();
         let mut stopped = BTreeSet::new();
-        // Creation order puts each collection after its inputs.
-        for item in self.metadata.catalog.list_collections() {
+        for item in self.metadata.catalog.list_items_in_dependency_order().filter(|item| item.is_collection()) {
             let partitions = self.metadata.list_partitions(item.id);
             let slowest = partitions.filter_map(|id| self.find_partition_lag(item, id)).max_by_key(|lag| lag.lag_ms);
             let Some(mut lag) = slowest.filter(|lag| lag.lag_ms >= MIN_LAG_MS) else { continue };

@@ -16,7 +16,7 @@ async fn a_commit_fails_after_a_view_that_it_read_was_replaced() {
             query_rows(&operator, &format!("CREATE {kind} settings AS SELECT true AS is_open")).await;
             query_rows(&bidder, &format!("BEGIN; {statements}")).await;
             query_rows(&operator, &format!("CREATE OR REPLACE {kind} settings AS SELECT false AS is_open")).await;
-            assert_eq!(query_error(&bidder, "COMMIT").await.0, "42P01", "{kind}: {statements}");
+            assert_eq!(query_error(&bidder, "COMMIT").await.0, "40001", "{kind}: {statements}");
             assert_eq!(query_integer(&operator, "SELECT count(*) FROM bids").await, 0);
             query_rows(&operator, &format!("DROP {kind} settings")).await;
         }
@@ -84,8 +84,9 @@ async fn a_first_statement_uses_the_replacement_of_a_view_that_it_waited_for() {
     let (operator, worker) = (cluster.connect(0).await, cluster.get_node("compute-0"));
     let format_views = |rate| {
         format!(
-            "CREATE OR REPLACE MATERIALIZED VIEW tariff AS SELECT count(*) + {rate} AS rate FROM lanes;
-             CREATE OR REPLACE VIEW surcharge AS SELECT {rate} AS amount"
+            "DROP MATERIALIZED VIEW IF EXISTS tariff; DROP VIEW IF EXISTS surcharge;
+             CREATE MATERIALIZED VIEW tariff AS SELECT count(*) + {rate} AS rate FROM lanes;
+             CREATE VIEW surcharge AS SELECT {rate} AS amount"
         )
     };
     query_rows(&operator, "CREATE TABLE lanes (id int); CREATE TABLE quotes (amount int)").await;
@@ -122,7 +123,12 @@ async fn a_first_statement_uses_the_replacement_of_a_view_that_it_waited_for() {
 async fn a_repeated_first_read_keeps_the_access_mode_of_its_savepoint() {
     let cluster = TestCluster::start_small();
     let (operator, worker) = (cluster.connect(0).await, cluster.get_node("compute-0"));
-    let format_view = |base| format!("CREATE OR REPLACE MATERIALIZED VIEW stock AS SELECT count(*) + {base} FROM bins");
+    let format_view = |base| {
+        format!(
+            "DROP MATERIALIZED VIEW IF EXISTS stock;
+             CREATE MATERIALIZED VIEW stock AS SELECT count(*) + {base} FROM bins"
+        )
+    };
     query_rows(&operator, "CREATE TABLE bins (id int); CREATE TABLE orders (id int)").await;
     query_rows(&operator, &format_view(100)).await;
     worker.send_signal(libc::SIGSTOP);

@@ -18,6 +18,7 @@ mod idle_views;
 mod isolation;
 mod lagging_reads;
 mod large_transactions;
+mod live_changes;
 mod logs;
 mod manual;
 mod numbers;

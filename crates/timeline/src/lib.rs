@@ -72,6 +72,7 @@ mod changes;
 mod clock;
 mod cut;
 mod cut_builder;
+mod dependency_order;
 mod feed;
 mod frontiers;
 mod health;
@@ -100,6 +101,7 @@ pub use cut::{
     get_cut_upper,
 };
 pub use cut_builder::{CommitDecision, CutBuilder};
+pub use dependency_order::sort_by_dependencies;
 pub use feed::{FeedAction, FeedCursor, FeedItem, FeedOrigin};
 pub use frontiers::{FrontierException, FrontierMerger, FrontierReport, FrontierSummary, PacedPartition};
 pub use health::Pace;

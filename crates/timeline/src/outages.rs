@@ -5,7 +5,7 @@
 //! hold of everything that depends on such a collection stays where it was, until the resume history after the outage.
 //! A view that is only slow has no outage, or it would never be rebuilt.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidemark_repr::{CollectionId, Timestamp};
@@ -169,12 +169,8 @@ impl Outages {
 
 /// Lists `collections` and their transitive inputs, each before its inputs.
 fn list_reachable(collections: impl Iterator<Item = CollectionId>, graph: &impl CollectionGraph) -> Vec<CollectionId> {
-    // An input's identifier is below its consumer's, so each collection is visited once.
-    let (mut pending, mut reachable) = (BTreeSet::from_iter(collections), Vec::new());
-    while let Some(collection) = pending.pop_last() {
-        pending.extend(graph.list_inputs(collection));
-        reachable.push(collection);
-    }
+    let mut reachable = crate::sort_by_dependencies(collections, |collection| graph.list_inputs(collection));
+    reachable.reverse();
     reachable
 }
 

@@ -38,7 +38,7 @@ pub trait CollectionGraph {
     fn list_retentions(&self) -> impl Iterator<Item = (CollectionId, Duration)>;
     /// Returns the time at which a restore created `collection`, if its retained history precedes that.
     fn find_restore_timestamp(&self, collection: CollectionId) -> Option<Timestamp>;
-    /// Lists the direct inputs of `collection`. Their identifiers are below its own.
+    /// Lists the direct inputs of `collection`. Those of its former and staged definitions count, and can form cycles.
     fn list_inputs(&self, collection: CollectionId) -> impl Iterator<Item = CollectionId>;
     /// Lists the placed views, each with the replicas of all its partitions.
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)>;
@@ -254,13 +254,19 @@ fn derive_input_holds<'a>(holds: impl Iterator<Item = &'a Hold>, graph: &impl Co
         let input_kind = if is_of_archive { hold.kind } else { HoldKind::Input };
         lower_since(&mut pending, (collection, input_kind), hold.timestamp);
     }
-    // An input's identifier is below its consumer's, so each collection is visited once per kind.
     let mut derived = Vec::new();
-    while let Some(((collection, kind), since)) = pending.pop_last() {
-        let input_since = since.saturating_sub(INPUT_MARGIN_MS);
-        for input in graph.list_inputs(collection) {
-            lower_since(&mut pending, (input, kind), input_since);
-            derived.push(Hold::new(kind, input, input_since));
+    let roots = Vec::from_iter(pending.keys().map(|(collection, _)| *collection));
+    let kinds = BTreeSet::from_iter(pending.keys().map(|(_, kind)| *kind));
+    let sorted = crate::sort_by_dependencies(roots, |collection| graph.list_inputs(collection));
+    // Only an edge that closes a cycle leaves a hold for the second pass.
+    for &collection in sorted.iter().rev().chain(sorted.iter().rev()) {
+        for &kind in &kinds {
+            let Some(since) = pending.remove(&(collection, kind)) else { continue };
+            let input_since = since.saturating_sub(INPUT_MARGIN_MS);
+            for input in graph.list_inputs(collection) {
+                lower_since(&mut pending, (input, kind), input_since);
+                derived.push(Hold::new(kind, input, input_since));
+            }
         }
     }
     derived

@@ -40,6 +40,9 @@ pub(crate) enum ObjectVersion {
     /// It has no password.
     Role(String, Option<Arc<Role>>),
     Cluster(ClusterId, Option<Cluster>),
+    /// The name of an item with its [`Item::renamed_at`]. As a version of the item, it would repeat the plan.
+    Name(CollectionId, QualifiedName, Timestamp),
+    Revision(CollectionId, Revision),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,7 +114,11 @@ impl CatalogHistory {
         let mut translated = Self { versions: imbl::Vector::new(), changed_at: self.since, ..self.clone() };
         for version in &self.versions {
             let mut object = version.object.clone();
-            if let ObjectVersion::Item(id, _) | ObjectVersion::Grant(GrantTarget::Item(id), ..) = &mut object {
+            if let ObjectVersion::Item(id, _)
+            | ObjectVersion::Name(id, ..)
+            | ObjectVersion::Revision(id, _)
+            | ObjectVersion::Grant(GrantTarget::Item(id), ..) = &mut object
+            {
                 id.0 += id_difference;
             }
             if let ObjectVersion::Item(_, Some(item)) = &mut object {
@@ -171,6 +178,7 @@ impl Catalog {
         earlier.undo_versions(timestamp);
         if timestamp < self.history.since {
             earlier.remove_later_columns(self.items.keys().copied(), timestamp);
+            earlier.remove_later_view_columns(timestamp);
         }
         earlier.with_privileges_of(self)
     }
@@ -221,7 +229,9 @@ impl Catalog {
     /// An upgrade replaces the plan of a materialized view for all times, because workers derive its rows from that plan.
     fn with_current_plan(&self, mut object: ObjectVersion) -> ObjectVersion {
         if let ObjectVersion::Item(id, Some(item)) = &mut object
-            && let Some(current) = self.get_item(*id).and_then(|item| item.as_materialized_view())
+            && let Some(current) = self.get_item(*id)
+            && current.revision.definition_number == item.revision.definition_number
+            && let Some(current) = current.as_materialized_view()
             && let ItemKind::MaterializedView(view) = &mut Arc::make_mut(item).kind
         {
             view.plan.clone_from(&current.plan);
@@ -245,6 +255,19 @@ impl Catalog {
         }
     }
 
+    /// Gives each materialized view whose definition of `timestamp` is evicted the columns of that time, and no doubtful key.
+    /// Its plan stays a later one, as its [`Revision`] shows.
+    fn remove_later_view_columns(&mut self, timestamp: Timestamp) {
+        let replaced = self.list_items().filter(|item| item.revision.defined_at > timestamp);
+        for id in Vec::from_iter(replaced.map(|item| item.id)) {
+            if let Ok(Item { kind: ItemKind::MaterializedView(view), .. }) = self.modify_item(id) {
+                let later_count = view.column_timestamps.extract_if(.., |added_at| *added_at > timestamp).count();
+                view.columns.truncate(view.columns.len() - later_count);
+                view.key_columns.retain(|_| !view.has_replaced_key);
+            }
+        }
+    }
+
     /// Makes `object` the current version at `timestamp`, and appends the one that it replaces to the history.
     pub(crate) fn write_version(&mut self, object: ObjectVersion, timestamp: Timestamp) {
         let mut ended = self.swap_version(object);
@@ -258,7 +281,19 @@ impl Catalog {
     pub(crate) fn swap_version(&mut self, object: ObjectVersion) -> ObjectVersion {
         match object {
             ObjectVersion::Item(id, item) => ObjectVersion::Item(id, self.swap_item(id, item)),
-            ObjectVersion::Schema(name, schema) => {
+            ObjectVersion::Name(id, name, renamed_at) => {
+                let item = Item { name, renamed_at, ..Item::clone(&self.items[&id]) };
+                let previous = self.swap_item(id, Some(Arc::new(item))).expect("the item exists");
+                ObjectVersion::Name(id, previous.name.clone(), previous.renamed_at)
+            }
+            ObjectVersion::Revision(id, revision) => {
+                let item = self.modify_item(id).expect("the item of a revision exists");
+                ObjectVersion::Revision(id, std::mem::replace(&mut item.revision, revision))
+            }
+            ObjectVersion::Schema(name, mut schema) => {
+                if let Some(schema) = schema.as_mut().filter(|_| self.schemas.contains_key(&name)) {
+                    Arc::make_mut(schema).items = std::mem::take(&mut self.modify_schema(&name).items);
+                }
                 let previous = swap_entry(&mut self.schemas, name.clone(), schema);
                 assert!(previous.iter().all(|schema| schema.items.is_empty()), "schema {name} still has items");
                 ObjectVersion::Schema(name, previous)
@@ -281,9 +316,10 @@ impl Catalog {
         }
     }
 
-    /// Also maintains the names of the schemas and the lists of indexes.
+    /// Also maintains the names of the schemas, the dependents and the lists of indexes.
     fn swap_item(&mut self, id: CollectionId, item: Option<Arc<Item>>) -> Option<Arc<Item>> {
         let previous = swap_entry(&mut self.items, id, item.clone());
+        self.dependents.replace_edges(previous.as_deref(), item.as_deref());
         if let Some(previous) = &previous {
             self.modify_schema(&previous.name.schema).items.remove(&previous.name.item);
         }
@@ -295,6 +331,7 @@ impl Catalog {
             let mut ids = self.indexes.get(&index.on).map(|ids| ids.to_vec()).unwrap_or_default();
             ids.retain(|other| *other != id);
             ids.extend(item.as_ref().map(|_| id));
+            ids.sort_unstable();
             swap_entry(&mut self.indexes, index.on, (!ids.is_empty()).then(|| Arc::new(ids)));
         }
         previous

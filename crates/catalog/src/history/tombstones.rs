@@ -68,7 +68,8 @@ impl Tombstones {
             }
             ObjectVersion::Grant(GrantTarget::Item(_), _, privileges) => (None, !privileges.is_empty()),
             ObjectVersion::Role(name, role) => (Some(Tombstone::Role(name.clone())), role.is_some()),
-            ObjectVersion::Cluster(..) => (None, false),
+            ObjectVersion::Name(_, name, _) => (Some(Tombstone::Name(name.clone())), false),
+            ObjectVersion::Cluster(..) | ObjectVersion::Revision(..) => (None, false),
         };
         for tombstone in tombstone.into_iter().chain(may_be_revocation.then_some(Tombstone::Revocation)) {
             self.insert_tombstone(tombstone, timestamp);
@@ -184,6 +185,17 @@ impl Uncertainty<'_> {
             CatalogCondition::SearchableSchema { user, schema, .. } => (self.is_schema_unknown(user, schema)
                 || self.is_access_unknown(user, schema))
             .then(|| format!("it is unknown whether schema {schema} was then in the search path")),
+            // An earlier definition needs the grants of its time, unless the role may read everything that it can show.
+            CatalogCondition::ItemPrivilege { user, id, .. } => {
+                let current = self.catalog.get_current();
+                let mut views = self.catalog.list_transitive_dependencies(*id).into_iter();
+                let view = views.find(|view| {
+                    view.as_table().is_none()
+                        && view.revision.defined_at > self.timestamp
+                        && ![&view.owner, READ_ALL_ROLE].iter().any(|role| current.has_ownership(user, role))
+                })?;
+                Some(format!("the privileges on the earlier definition of {} are not stored", view.name))
+            }
             CatalogCondition::SchemaOid { name, .. } => {
                 self.is_schema_unknown("", name).then(|| format!("it is unknown whether schema {name} existed then"))
             }
@@ -192,12 +204,18 @@ impl Uncertainty<'_> {
     }
 
     fn describe_creation(&self, item: &Item) -> Option<String> {
+        if item.renamed_at > self.timestamp && self.has_tombstone(Tombstone::Name(item.name.clone())) {
+            return Some(format!("{} got its name at {}", item.name, item.renamed_at));
+        }
         (self.catalog.get_first_timestamp(item) > self.timestamp)
             .then(|| format!("{} was created at {}", item.name, item.created_at))
     }
 
     /// Returns why `item` is not known to have had its definition and its first `used_column_count` columns.
     fn describe_definition(&self, item: &Item, used_column_count: usize) -> Option<String> {
+        if item.revision.defined_at > self.timestamp && item.as_materialized_view().is_none() {
+            return Some(format!("the definition of {} changed at {}", item.name, item.revision.defined_at));
+        }
         let Some(table) = item.as_table() else {
             // The since of a collection covers its creation.
             return self.describe_creation(item).filter(|_| !item.is_collection());

@@ -10,6 +10,7 @@ mod outcome_check;
 mod outdated_plans;
 mod plan_reuser;
 mod reader;
+mod redefiner;
 mod report;
 mod restored;
 mod retained;

@@ -44,7 +44,8 @@ const READ_SCENARIO: Scenario = Scenario {
     steps: &[
         ("CREATE {view} 1::bigint {input}; {grant}", Marker(1)),
         ("DROP MATERIALIZED VIEW {back}.target; CREATE {view} 2::bigint {input}; {grant}", Marker(2)),
-        ("CREATE OR REPLACE {view} 3::bigint {input}", DENIED),
+        ("CREATE OR REPLACE {view} 3::bigint {input}", Marker(3)),
+        ("DROP MATERIALIZED VIEW {back}.target; CREATE {view} 3::bigint {input}", DENIED),
         ("{grant}", Marker(3)),
         ("CREATE INDEX by_bucket ON {back}.target (bucket)", Marker(3)),
         ("DROP INDEX {back}.by_bucket", Marker(3)),

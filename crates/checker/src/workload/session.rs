@@ -75,6 +75,8 @@ pub enum Activity {
     PlanReuser,
     /// Commits random DDL with rows, and reads the names, columns and rows of earlier timestamps.
     Migrator,
+    /// Replaces views under their dependents.
+    Redefiner,
 }
 
 impl Activity {
@@ -88,7 +90,7 @@ impl Activity {
     }
 
     fn runs_ddl(self) -> bool {
-        matches!(self, Self::SchemaChanger | Self::ViewReplacer | Self::PlanReuser | Self::Migrator)
+        matches!(self, Self::SchemaChanger | Self::ViewReplacer | Self::PlanReuser | Self::Migrator | Self::Redefiner)
     }
 }
 
@@ -158,7 +160,7 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     let others = others.chain([StaleProbe("bounded staleness 1s", Relation::Pairs), OwnWriteReader, ClockWriter]);
     let dashboard =
         InteractiveReader(&[Relation::TotalsCopy, Relation::Totals, Relation::Leaders, Relation::LargeTotals]);
-    let others = others.chain([dashboard, Subscriber(Relation::TotalsCopy, 100), RetainedReader, Migrator]);
+    let others = others.chain([dashboard, Subscriber(Relation::TotalsCopy, 100), RetainedReader, Migrator, Redefiner]);
     probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
 }
 
@@ -174,6 +176,7 @@ pub struct Session {
     pub resume_point: Option<ResumePoint>,
     /// The previous and the current series of a migrator.
     pub migration_series: Vec<MigrationSeries>,
+    pub(super) redefinition_series: Option<super::redefiner::RedefinitionSeries>,
     /// Set by an operation after which the session moves to the next frontend.
     pub should_reconnect: bool,
     /// The last commit of the current connection, if its outcome is unknown.
@@ -191,6 +194,7 @@ impl Session {
             operation_count: 0,
             first_feed_id: None,
             resume_point: None,
+            redefinition_series: None,
             migration_series: Vec::new(),
             should_reconnect: false,
             unknown_commit: None,
@@ -286,6 +290,7 @@ impl Session {
             Activity::CopySubscriber(relations) => self.subscribe_in_group(connection, relations).await,
             Activity::SchemaChanger => self.change_schema(connection).await,
             Activity::ViewReplacer => self.replace_view(connection).await,
+            Activity::Redefiner => self.redefine_and_read_history(connection).await,
             Activity::Migrator => self.migrate_and_read_history(connection).await,
             Activity::PlanReuser => self.reuse_plans(connection).await,
         }

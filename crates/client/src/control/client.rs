@@ -205,6 +205,11 @@ impl ControlClient {
         self.get_feed().published.subscribe()
     }
 
+    /// Watches the time that the latest cut has closed. [`Self::get_metadata`] has every change through it.
+    pub fn watch_closed(&self) -> watch::Receiver<OracleValue> {
+        self.get_feed().closed.subscribe()
+    }
+
     /// Waits until the published timestamp is at least `timestamp`.
     pub async fn wait_until_published(&self, timestamp: Timestamp) -> OracleValue {
         self.watch_published().wait_for(|published| published.timestamp >= timestamp).await.ok();

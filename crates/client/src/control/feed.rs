@@ -32,6 +32,8 @@ pub(super) struct Feed {
     /// has the node.
     pub(super) own_incarnation: Mutex<Option<(NodeId, u64)>>,
     pub(super) published: watch::Sender<OracleValue>,
+    /// The latest time through which `metadata` is known to have every change.
+    pub(super) closed: watch::Sender<OracleValue>,
     pub(super) compaction: watch::Sender<Arc<Compaction>>,
     pub(super) summary: watch::Sender<Arc<FrontierSummary>>,
     pub(super) pace: watch::Sender<Pace>,
@@ -50,6 +52,7 @@ impl Feed {
             metadata: watch::Sender::default(),
             own_incarnation: Mutex::default(),
             published: watch::Sender::default(),
+            closed: watch::Sender::default(),
             compaction: watch::Sender::default(),
             summary: watch::Sender::default(),
             pace: watch::Sender::default(),
@@ -102,7 +105,12 @@ impl Feed {
                 let next = self.metadata.borrow().apply_update(update).map_err(|_| MetadataGap)?;
                 self.set_metadata(Arc::new(next));
             }
-            FeedEvent::Cut(cut) => drop(self.cuts.send(cut.clone())),
+            FeedEvent::Cut(cut) => {
+                if cut.metadata_version <= self.metadata.borrow().version {
+                    self.closed.send_modify(|closed| *closed = cut.get_oracle_value().max(*closed));
+                }
+                self.cuts.send(cut.clone()).ok();
+            }
             FeedEvent::Published(value) => self.record_published(*value),
             FeedEvent::Compaction(compaction) => drop(self.compaction.send_replace(compaction.clone())),
             FeedEvent::Pace(pace) => {

@@ -173,6 +173,8 @@ mod tests {
             id: CollectionId(index as u32),
             id_offset: 0,
             inherited_ordinal: None,
+            renamed_at: 0,
+            revision: Default::default(),
             name: QualifiedName { schema: "public".into(), item: index.to_string() },
             created_at: 0,
             retention_start: 0,

@@ -102,6 +102,10 @@ impl SkippingDataflow {
     /// a recomputation, whichever source is the expensive one.
     async fn step_over_backlog(&mut self, timestamp: Timestamp) -> Result<bool, PipelineError> {
         assert!(timestamp > self.timestamp, "a step from {} ends at {timestamp}", self.timestamp);
+        // The sources change at a replacement.
+        if self.pipeline.has_earlier_definition() {
+            return Ok(false);
+        }
         let mut sources = BTreeMap::<usize, NetChanges>::new();
         while self.timestamp < timestamp {
             let mut advance = self.pipeline.receive_advance().await?;

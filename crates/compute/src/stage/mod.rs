@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use tidemark_catalog::{PhysicalPlan, StagePlan, Table};
+use tidemark_catalog::{Catalog, PhysicalPlan, StagePlan, Table};
 use tidemark_dataflow::Source;
 use tidemark_expr::{HashTest, Mfp, RelationExpr};
 use tidemark_protocol::stream::StreamSource;
-use tidemark_repr::{HashRange, PartitionId, SqlError, SqlResult, Stage};
+use tidemark_repr::{Datum, HashRange, PartitionId, Row, SqlError, SqlResult, Stage};
 
 use crate::view::View;
 
@@ -39,27 +39,28 @@ impl View {
         }
     }
 
-    /// Lists the streams whose union is `source`.
-    pub fn list_streams(&self, source: &Source) -> SqlResult<Vec<StreamSource>> {
+    /// Lists the streams whose union is `source`, or returns `None` if `catalog` lacks its collection.
+    pub fn list_streams(&self, source: &Source, catalog: &Catalog) -> Option<Vec<StreamSource>> {
         let mfp = (!source.mfp.is_identity()).then(|| Arc::new(source.mfp.clone()));
         if let Some((generation, stage)) = self.generation.as_ref().zip(PhysicalPlan::find_exchange(source.collection))
         {
             // A partition whose rows are all in other ranges can still have errors.
             let partitions = generation.list_stage(self.item.id, stage);
-            return Ok(partitions.map(|partition| StreamSource { partition, mfp: mfp.clone() }).collect());
+            return Some(partitions.map(|partition| StreamSource { partition, mfp: mfp.clone() }).collect());
         }
-        // The catalog of the placement has every input, even one that is dropped by now.
-        let input = (self.catalog.get_item(source.collection))
-            .ok_or_else(|| SqlError::internal(format!("collection {} is unknown", source.collection)))?;
-        let Some(table) = input.as_table() else {
-            return Ok(vec![StreamSource { partition: PartitionId::new(input.id, 0), mfp }]);
-        };
-        // The rows of a table can have more columns than the plan expects, so they are always transformed.
+        // The rows of a collection can gain columns that the plan does not expect, so they are always transformed.
+        let input = catalog.get_item(source.collection)?;
+        if let Some(view) = input.as_materialized_view() {
+            let added_columns = view.columns.len() - view.column_timestamps.len()..source.mfp.input_arity;
+            let mfp = source.mfp.clone().with_padding(Row::pack(added_columns.map(|_| Datum::Null)));
+            return Some(vec![StreamSource { partition: PartitionId::new(input.id, 0), mfp: Some(Arc::new(mfp)) }]);
+        }
+        let table = input.as_table()?;
         let build_stream = |index| {
             let mfp = restrict_to_partition(&source.mfp, table, index)?;
             Some(StreamSource { partition: PartitionId::new(input.id, index), mfp: Some(Arc::new(mfp)) })
         };
-        Ok((0..input.get_partition_count()).filter_map(build_stream).collect())
+        Some((0..input.get_partition_count()).filter_map(build_stream).collect())
     }
 }
 

@@ -124,6 +124,7 @@ impl TableState {
 }
 
 struct ViewState {
+    revision: tidemark_catalog::Revision,
     id: CollectionId,
     inputs: BTreeSet<CollectionId>,
     tables: BTreeSet<CollectionId>,
@@ -250,9 +251,12 @@ impl Backpressure {
             return;
         }
         let mut known = BTreeMap::from_iter(self.views.drain(..).map(|view| (view.id, view)));
-        let views = catalog.list_items().filter_map(|item| Some((item.id, item.as_materialized_view()?)));
-        self.views.extend(views.map(|(id, view)| {
-            known.remove(&id).unwrap_or_else(|| ViewState {
+        let views = catalog
+            .list_items_in_dependency_order()
+            .filter_map(|item| Some((item.id, item.revision, item.as_materialized_view()?)));
+        self.views.extend(views.map(|(id, revision, view)| {
+            known.remove(&id).filter(|state| state.revision == revision).unwrap_or_else(|| ViewState {
+                revision,
                 id,
                 inputs: view.plan.list_collections(),
                 tables: catalog.list_base_tables(id),
@@ -289,7 +293,7 @@ fn measure_progress<'a>(
     };
     let statistics = reports.loads.sum_statistics(reports.metadata);
     let (mut progress, mut table_delays) = (BTreeMap::<_, ViewProgress>::new(), BTreeMap::new());
-    for ViewState { id, inputs, tables, cost } in views {
+    for ViewState { id, inputs, tables, cost, .. } in views {
         let input_backlog_ms = inputs.iter().try_fold(0, |max_backlog_ms: u64, input| {
             let backlog_ms = match tables.contains(input) {
                 true => (*table_delays.entry(*input).or_insert_with(|| find_delay(*input)))?

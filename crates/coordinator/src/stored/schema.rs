@@ -62,7 +62,13 @@ fn trace_stored_types() -> serde_reflection::Result<Registry> {
     trace_types!(expr::OrderStatistic, expr::FloatStatistic, expr::AggregateKind, expr::TableFunction);
     trace_types!(expr::FrameBound, expr::WindowExpr, expr::JoinKind, expr::RelationExpr);
     trace_types!(catalog::OrderOrigin, catalog::Privilege, catalog::ItemKind, catalog::IdKind, catalog::GrantTarget);
-    trace_types!(catalog::RelationScope, catalog::CatalogCondition, catalog::RestoreStep, catalog::CatalogOp);
+    trace_types!(
+        catalog::RelationScope,
+        catalog::CatalogCondition,
+        catalog::RestoreStep,
+        catalog::StagingOp,
+        catalog::CatalogOp
+    );
     trace_types!(metadata::Role, metadata::NodeStatus, metadata::LayoutChange, metadata::MetadataChange);
     trace_types!(Command, State);
     // Private enums cannot be listed, so the schema has only their first variant.

@@ -79,6 +79,7 @@ pub(crate) fn place_views(
     for item in metadata.catalog.list_items() {
         let Some(layout) = metadata.layouts.get(&item.id) else { continue };
         for generation in layout.list_generations() {
+            let item = metadata.catalog.find_generation_definition(item.id, generation).map_or(item, |(_, item)| item);
             for mut range in list_ranges(item, layout, generation, reports) {
                 let is_outgoing = generation.id != get_newest(layout).id;
                 let outgoing_weight = if is_outgoing { std::mem::take(&mut range.weight) } else { 0 };

@@ -140,6 +140,8 @@ impl Deployment {
     pub fn create_view(&self, name: &str, nodes: &[u32]) -> PartitionId {
         let cluster = self.metadata.borrow().catalog.find_cluster("main").unwrap().id;
         let view = MaterializedView {
+            column_timestamps: Vec::new(),
+            has_replaced_key: false,
             columns: ["key", "value"].map(|name| Column::new(name, ScalarType::Int8)).into(),
             key_columns: vec![0],
             plan: RelationExpr::Get { collection: CollectionId(0), arity: 2, padding: Row::EMPTY },

@@ -16,6 +16,8 @@ fn create_table(deployment: &Deployment) -> PartitionId {
         columns: ["key", "value"].map(|name| Column::new(name, ScalarType::Int8)).into(),
         key_columns: vec![0],
         hidden_key: None,
+        dropped_columns: Default::default(),
+        formerly_nullable_columns: Default::default(),
         partition_columns: Vec::new(),
         partition_count: None,
         defaults: vec![None, None],

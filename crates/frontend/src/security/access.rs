@@ -12,7 +12,7 @@ use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tokio::sync::watch;
 
 use super::redaction::redact_error;
-use crate::subscribe::SubscribedQuery;
+use crate::subscribe::{PlanChange, SubscribedQuery};
 
 /// Follows the catalog on behalf of a role that reads a fixed set of relations.
 pub struct ReadAccess {
@@ -23,6 +23,8 @@ pub struct ReadAccess {
     /// The catalog in which the statement was bound.
     plan_catalog: Catalog,
     query: Option<SubscribedQuery>,
+    /// The next change of the plan. Later catalogs are compared with the plan that follows it.
+    plan_change: Option<PlanChange>,
     /// The time of the last change to the catalog that has been checked.
     checked_timestamp: Timestamp,
     /// The latest metadata version that is known to have no later change.
@@ -46,10 +48,36 @@ impl ReadAccess {
             read_set: read_set.clone(),
             plan_catalog: catalog.without_history(),
             query,
+            plan_change: None,
             checked_timestamp: catalog.get_current().get_change_timestamp(),
             checked_metadata_version: (metadata.catalog.get_version() == catalog.get_version())
                 .then_some(metadata.version),
         }
+    }
+
+    /// Returns the statement and the next change of its plan.
+    pub fn get_plan_change(&self) -> Option<(&SubscribedQuery, &PlanChange)> {
+        self.query.as_ref().zip(self.plan_change.as_ref())
+    }
+
+    /// Returns the first time for which the plan is known not to hold.
+    pub fn get_plan_end(&self) -> Timestamp {
+        self.plan_change.as_ref().map_or(Timestamp::MAX, |change| change.timestamp)
+    }
+
+    /// Continues with `query`, the statement after `change`.
+    pub fn switch_query(&mut self, query: SubscribedQuery, change: &PlanChange) -> SqlResult<()> {
+        (self.read_set, self.plan_catalog) = (query.compiled.read_set.clone(), change.catalog.without_history());
+        (self.query, self.plan_change) = (Some(query), None);
+        self.find_plan_change(&self.control.get_metadata().catalog, change.timestamp)
+    }
+
+    /// Looks for the next change of the plan after `timestamp`, unless one is known.
+    pub fn find_plan_change(&mut self, latest: &Catalog, timestamp: Timestamp) -> SqlResult<()> {
+        if let (Some(query), None) = (&mut self.query, &self.plan_change) {
+            self.plan_change = query.validate_plan(latest, timestamp)?;
+        }
+        Ok(())
     }
 
     /// Returns the history of the cuts that make times readable.
@@ -70,15 +98,15 @@ impl ReadAccess {
         self.check_latest_catalog().await.map(|()| published.timestamp)
     }
 
-    /// Returns the error once the role has lost the access. Cancel safe.
-    pub async fn wait_until_revoked(&mut self) -> SqlError {
+    /// Fails once the role has lost the access, and returns once it finds the next change of the plan. Cancel safe.
+    pub async fn wait_for_change(&mut self) -> SqlResult<()> {
+        let plan_end = self.get_plan_end();
         loop {
-            if let Err(error) = self.check_latest_catalog().await {
-                return error;
+            self.check_latest_catalog().await?;
+            if self.get_plan_end() != plan_end {
+                return Ok(());
             }
-            if self.metadata.changed().await.is_err() {
-                return SqlError::internal("the metadata feed has ended");
-            }
+            self.metadata.changed().await.map_err(|_| SqlError::internal("the metadata feed has ended"))?;
         }
     }
 
@@ -114,13 +142,15 @@ impl ReadAccess {
                 "privileges that the subscription can depend on were revoked and granted since its last fetch";
             return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Resume the subscription."));
         }
-        self.query.as_mut().map_or(Ok(()), |query| query.validate_plan(catalog, self.checked_timestamp))
+        self.find_plan_change(catalog, self.checked_timestamp)
     }
 
     /// Fails unless the role may run the subscription's plan with its privileges in the `later` catalog.
     fn check_privileges(&self, later: &Catalog) -> SqlResult<()> {
         let (catalog, user) = (self.plan_catalog.clone().with_privileges_of(later), &self.user.name);
         catalog.check_required_privileges(&self.user, self.read_set.list_privileges())?;
+        // A replaced view can read other relations.
+        later.check_required_privileges(&self.user, self.read_set.list_privileges())?;
         for (id, _) in self.read_set.list_privileges() {
             let item = catalog.require_item(id)?;
             if later.get_item(id).is_none() && self.plan_catalog.get_current().get_item(id).is_some() {

@@ -81,6 +81,34 @@ impl Context for SessionContext<'_> {
 }
 
 impl Session {
+    /// Returns the present values of the session, for a statement at `timestamp` that outlives them.
+    pub(super) fn capture_context(&self, timestamp: Timestamp) -> impl Context + Send + Sync + use<> {
+        let settings = self.settings.share_values();
+        let SessionContext {
+            timestamp,
+            process_id,
+            transaction_start_us,
+            statement_start_us,
+            is_read_only,
+            last_commit_timestamp,
+            deployment_identity,
+            ..
+        } = borrow_context!(self, timestamp);
+        move |value: &ContextValue| {
+            SessionContext {
+                settings: &settings,
+                timestamp,
+                process_id,
+                transaction_start_us,
+                statement_start_us,
+                is_read_only,
+                last_commit_timestamp,
+                deployment_identity,
+            }
+            .get_value(value)
+        }
+    }
+
     /// Gets the value of `mz_now()` for [`Self::evaluate_constant`], if it `is_needed`.
     pub(super) async fn fetch_clock(&mut self, is_needed: bool) -> SqlResult<()> {
         if is_needed && self.transaction.snapshot.is_none() {

@@ -4,11 +4,13 @@
 //! rows. Other DDL may commit in between if each statement still has the same effect. The cut decides that from the
 //! guards among the operations. The session also binds the statements again before, which gives their own errors.
 
+use std::sync::Arc;
 use tidemark_catalog::{CatalogCapacity, CatalogOp};
 use tidemark_client::ControlClient;
 use tidemark_protocol::write::CommitRequest;
 use tidemark_query::WaitReport;
-use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tidemark_repr::{Row, SqlError, SqlResult, SqlState};
+use tidemark_sql::plan::DdlStep;
 use tokio::time::Instant;
 
 use super::Session;
@@ -18,8 +20,9 @@ use super::pending_ddl::{DdlSource, PendingDdl, get_ddl_plan};
 use super::prepare::Prepared;
 use super::query::{add_wait_cause, build_statement_context};
 use super::snapshot::StatementSnapshot;
+use super::staging::Staging;
 use super::transaction::Block;
-use super::write::MAX_RETRY_TIME;
+use super::write::{CopyData, MAX_RETRY_TIME};
 use crate::protocol::Severity;
 
 impl Session {
@@ -27,6 +30,25 @@ impl Session {
     pub(super) async fn execute_ddl(&mut self, prepared: &Prepared, position: Position) -> SqlResult<()> {
         self.check_writable(get_ddl_plan(&prepared.compiled.action)?.tag)?;
         let is_last = self.transaction.block == Block::Implicit && self.wait_and_test_last_statement(position).await?;
+        let (is_autocommit, retry_deadline) = (is_last && self.transaction.is_fresh(), Instant::now() + MAX_RETRY_TIME);
+        // Without steps, the commit repeats the statements itself.
+        let is_repeatable = is_autocommit && !get_ddl_plan(&prepared.compiled.action)?.steps.is_empty();
+        loop {
+            match self.run_ddl_attempt(prepared, is_last).await {
+                Err(error)
+                    if is_repeatable
+                        && error.state == SqlState::SERIALIZATION_FAILURE
+                        && self.transaction.is_fresh()
+                        && Instant::now() < retry_deadline =>
+                {
+                    self.timeline.discard_oracle_answer();
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn run_ddl_attempt(&mut self, prepared: &Prepared, is_last: bool) -> SqlResult<()> {
         let snapshot = self.ensure_snapshot().await?;
         let compiled = self.resolve_plan(prepared, &snapshot.catalog)?;
         let plan = get_ddl_plan(&compiled.action)?;
@@ -41,14 +63,83 @@ impl Session {
                 self.record_failed_statement(&source.parsed, &snapshot.catalog, &source.context, &[], error)
             })?;
         self.switch_catalog(&snapshot, ddl).await?;
+        let mut row_count = None;
+        for step in &plan.steps {
+            row_count = Box::pin(self.run_ddl_step(step)).await?.filter(|_| plan.tag == "CREATE TABLE AS");
+        }
         if is_last {
             self.commit_changes().await?;
         }
         for notice in &plan.notices {
             self.send_notice(Severity::Notice, SqlState(*b"00000"), notice);
         }
-        self.connection.output.write_completion(plan.tag);
+        match row_count {
+            Some(row_count) => self.connection.output.write_counted_completion("SELECT", row_count),
+            None => self.connection.output.write_completion(plan.tag),
+        }
         Ok(())
+    }
+
+    /// Returns the number of rows that `step` has inserted, if it inserts.
+    async fn run_ddl_step(&mut self, step: &DdlStep) -> SqlResult<Option<u64>> {
+        let StatementSnapshot { timestamp, catalog } = self.ensure_snapshot().await?;
+        match step {
+            DdlStep::Insert(text) => {
+                let prepared = self.prepare_step(text).await?;
+                return Ok(Some(self.buffer_write(&prepared, &Row::EMPTY, CopyData::default()).await?.row_count));
+            }
+            DdlStep::Validate(table, text, violation) => {
+                // The optimizer must not assume the constraint that is being validated.
+                let (ddl, relaxed) =
+                    (self.transaction.pending_ddl.clone(), Arc::new(catalog.without_changed_constraints([*table])));
+                self.transaction.pending_ddl.iter_mut().for_each(|ddl| ddl.catalog = relaxed.clone());
+                let result = match self.prepare_step(text).await {
+                    Ok(prepared) => self.open_rows(&prepared, &Row::EMPTY).await,
+                    Err(error) => Err(error),
+                };
+                self.transaction.pending_ddl = ddl;
+                if !result?.rows.is_empty() {
+                    return Err(violation.clone());
+                }
+            }
+            DdlStep::WaitForView(view) => {
+                let committed =
+                    self.transaction.snapshot.as_ref().and_then(|snapshot| snapshot.catalog.get_item(*view));
+                let wait = self.frontend.source.wait_for_views(timestamp, committed.map(|item| item.id));
+                self.connection.wait_for(wait).await??;
+            }
+        }
+        Ok(None)
+    }
+
+    async fn prepare_step(&mut self, text: &str) -> SqlResult<Arc<Prepared>> {
+        match &*self.frontend.load_script(text).await? {
+            [parsed] => self.prepare_statement(parsed, &[]).await,
+            _ => Err(SqlError::internal("a step of DDL is not one statement")),
+        }
+    }
+
+    /// Hydrates the materialized views that `operations` replace, and appends the operation that switches to them.
+    async fn stage_replacements(
+        &mut self,
+        operations: &mut Vec<CatalogOp>,
+        has_rows: bool,
+    ) -> SqlResult<Option<Staging>> {
+        let staging = Staging::plan_staging(&self.frontend.node.control, operations, has_rows)?;
+        if let Some(staging) = &staging {
+            self.timeline.discard_oracle_answer();
+            self.connection.wait_for(staging.wait_until_hydrated(operations)).await??;
+            operations.push(staging.build_commit_operation());
+        }
+        Ok(staging)
+    }
+
+    /// Waits until the new definitions serve. They are committed, so no failure of this wait is an error.
+    async fn wait_until_serving(&mut self, staging: Option<Staging>) {
+        if let Some(staging) = staging {
+            let timestamp = self.frontend.node.control.get_published().timestamp;
+            self.connection.wait_for(self.frontend.source.wait_for_views(timestamp, staging.views.clone())).await.ok();
+        }
     }
 
     /// Makes the later statements of the transaction use the catalog of `ddl` instead of that of `snapshot`.
@@ -76,13 +167,16 @@ impl Session {
         // In a string of statements, the cached answer is the transaction's own snapshot.
         self.timeline.discard_oracle_answer();
         ddl.check_statements(self.ask_oracle().await?.catalog)?;
-        let operations = Vec::from_iter(guards.into_iter().chain(self.collect_operations(&ddl)?));
+        let mut operations = Vec::from_iter(guards.into_iter().chain(self.collect_operations(&ddl)?));
         let Some(mut request) = rows else { return self.commit_operations(operations).await? };
+        let staging = self.stage_replacements(&mut operations, !request.writes.is_empty()).await?;
         // The coordinator refuses a transaction with rows without a reason.
         let catalog = self.frontend.node.control.get_metadata().catalog.clone();
         CatalogCapacity::default().admit_operations(&catalog, &operations)?;
         request.dependencies.operations = operations;
-        self.commit_request(request).await
+        self.commit_request(request).await?;
+        self.wait_until_serving(staging).await;
+        Ok(())
     }
 
     /// Commits an implicit transaction that has only `ddl`. If it conflicts with other DDL, it runs again.
@@ -109,14 +203,18 @@ impl Session {
     }
 
     /// Commits DDL without rows. The inner error is the coordinator's refusal of `operations`.
-    async fn commit_operations(&mut self, operations: Vec<CatalogOp>) -> SqlResult<SqlResult<()>> {
+    async fn commit_operations(&mut self, mut operations: Vec<CatalogOp>) -> SqlResult<SqlResult<()>> {
         // A transaction that changes nothing is serialized at its snapshot.
         if operations.iter().all(CatalogOp::is_guard) {
             return Ok(Ok(()));
         }
-        self.run_commit(|frontend, gate| {
-            Box::pin(async move { frontend.node.control.execute_ddl_with_gate(operations, Some(&gate)).await })
-        })
-        .await
+        let staging = self.stage_replacements(&mut operations, false).await?;
+        let outcome = self
+            .run_commit(|frontend, gate| {
+                Box::pin(async move { frontend.node.control.execute_ddl_with_gate(operations, Some(&gate)).await })
+            })
+            .await?;
+        self.wait_until_serving(staging.filter(|_| outcome.is_ok())).await;
+        Ok(outcome)
     }
 }

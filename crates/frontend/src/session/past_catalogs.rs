@@ -42,11 +42,18 @@ impl Session {
             let compiled = self.resolve_past_plan(prepared, &earlier, timestamp)?;
             if let (Action::Subscribe(plan), Some(parsed)) = (&compiled.get_row_source().action, &prepared.parsed) {
                 let mut query = SubscribedQuery::new(parsed, &self.settings.bind_context, &compiled, &earlier, up_to);
-                self.connection.run_interruptibly(|| query.validate_plan(current, timestamp))??;
+                let change = self.connection.run_interruptibly(|| query.validate_plan(current, timestamp))??;
                 // A subscriber that resumes across `ADD COLUMN` needs the new column's values, which arrive as updates.
                 let has_same_columns =
                     |later: Arc<Compiled>| later.get_row_source().columns == compiled.get_row_source().columns;
-                if resolve_current_plan().is_ok_and(|later| !plan.with_snapshot || has_same_columns(later))
+                let has_same_definition = |(id, _)| {
+                    let [old, new] =
+                        [&earlier, current].map(|catalog| catalog.get_item(id).map(|item| item.revision.defined_at));
+                    old.max(new) <= Some(timestamp)
+                };
+                if change.is_none()
+                    && compiled.read_set.list_definitions().all(has_same_definition)
+                    && resolve_current_plan().is_ok_and(|later| !plan.with_snapshot || has_same_columns(later))
                     && self.connection.run_interruptibly(|| query.has_same_rows(current))??
                 {
                     return Ok(current.clone());

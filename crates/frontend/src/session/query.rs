@@ -277,7 +277,7 @@ impl Session {
             check_archived_views(&plan.relation, timestamp, up_to, upgraded_at, &catalog)?;
         }
         move_task(&self.frontend.background).await;
-        let (parameters, context) = (&parameters.unpack(), &borrow_context!(self, timestamp));
+        let (parameters, context) = (&parameters.unpack(), Box::new(self.capture_context(timestamp)));
         let bind_context = &self.settings.bind_context;
         let query = prepared
             .parsed

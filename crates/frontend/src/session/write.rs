@@ -212,7 +212,7 @@ impl Session {
     }
 
     /// Runs a write in the transaction.
-    async fn buffer_write(
+    pub(super) async fn buffer_write(
         &mut self,
         prepared: &Prepared,
         parameters: &Row,

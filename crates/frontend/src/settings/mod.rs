@@ -162,6 +162,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// Returns the values in effect. Later changes do not affect the result.
+    pub fn share_values(&self) -> Arc<Values> {
+        self.state.current.clone()
+    }
+
     /// Starts a session with the `initial` values.
     pub fn new(initial: Values) -> Self {
         let initial = Arc::new(initial);

@@ -1,31 +1,52 @@
-//! Ends a subscription, and refuses its resume, once DDL has changed the meaning of its query.
+//! Decides what DDL means for a subscription: it continues, it changes its plan, or it ends.
 //!
-//! A dataflow never changes, but a resume binds the statement again, in the catalog of its position. With another plan it
-//! would retract rows that the subscriber never received.
+//! A resume binds the statement again, in the catalog of its position. With another plan it would retract rows that the
+//! subscriber never received.
 //!
 //! # Invariant
 //!
-//! A subscription, running or resumed, passes a time only if its statement has the same rows in the catalog of that time,
-//! apart from added result columns, or is invalid there. No resume starts at a time when it is invalid. So at each
+//! A subscription, running or resumed, passes a time only with the rows that its statement has in the catalog of that time,
+//! apart from added result columns, or if it is invalid there. No resume starts at a time when it is invalid. So at each
 //! position from which a resume is accepted, the subscriber has the rows of the resume's plan.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_catalog::{Catalog, CatalogReadSet};
+use tidemark_catalog::{Catalog, CatalogReadSet, Item};
 use tidemark_expr::RelationExpr;
-use tidemark_repr::{CollectionId, Column, Row, ScalarType, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{CollectionId, Column, Row, ScalarType, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_sql::optimizer::optimize;
 use tidemark_sql::{BindContext, Plan};
 
 use super::column_analysis::{ColumnAnalysis, MARKER};
 use crate::statement::{Action, Compiled, Parsed, is_transient_error};
 
+/// A time from which a subscription needs another dataflow.
+#[derive(Clone)]
+pub struct PlanChange {
+    pub timestamp: Timestamp,
+    /// The catalog of the new dataflow.
+    pub catalog: Arc<Catalog>,
+    /// Whether the statement is bound again. Otherwise the streams only have to remove added columns.
+    pub has_new_plan: bool,
+}
+
+/// What one version of the catalog means for a subscription.
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Continue,
+    ChangePlan,
+    End,
+}
+
 /// The statement of a running subscription.
+#[derive(Clone)]
 pub struct SubscribedQuery {
     parsed: Arc<Parsed>,
     context: Arc<BindContext>,
-    compiled: Arc<Compiled>,
+    pub compiled: Arc<Compiled>,
+    /// The columns that the client receives. Those of `compiled` start with them.
+    columns: Arc<[Column]>,
     /// The catalog of `compiled`.
     catalog: Catalog,
     /// The read set of the statement in the last catalog that had to be compared, and gave the same rows.
@@ -46,15 +67,30 @@ impl SubscribedQuery {
             parsed: parsed.clone(),
             context: context.clone(),
             compiled: compiled.clone(),
+            columns: compiled.get_row_source().columns.clone().unwrap_or_default(),
             catalog: catalog.without_history(),
             validated_read_set: compiled.read_set.clone(),
             up_to: up_to.unwrap_or(Timestamp::MAX),
         }
     }
 
-    /// Fails with 72000 if the statement can have other rows in a version of `latest` that took effect after `timestamp`.
-    /// If `*` only gives it further result columns, the subscription continues with the original ones.
-    pub fn validate_plan(&mut self, latest: &Catalog, timestamp: Timestamp) -> SqlResult<()> {
+    /// Returns this statement as it runs after `change`.
+    pub fn apply_change(&self, change: &PlanChange) -> SqlResult<Self> {
+        let compiled = match change.has_new_plan {
+            true => self.parsed.compile(&change.catalog, &self.context, &self.list_parameter_hints())?,
+            false => self.compiled.clone(),
+        };
+        let query = Self::new(&self.parsed, &self.context, &compiled, &change.catalog, Some(self.up_to));
+        Ok(Self { columns: self.columns.clone(), ..query })
+    }
+
+    /// Returns the first change of the plan in the versions of `latest` that took effect after `timestamp`. Fails with 72000
+    /// if DDL other than a replacement or a rename changes its rows before. If `*` only gives it further result columns,
+    /// the subscription continues with the original ones.
+    pub fn validate_plan(&mut self, latest: &Catalog, timestamp: Timestamp) -> SqlResult<Option<PlanChange>> {
+        if let Some(changed_at) = self.find_evicted_change(latest, timestamp) {
+            return Err(build_change_error(changed_at));
+        }
         // A table keeps the times of its columns after the history has evicted them.
         let column_times = self.list_column_timestamps(latest).into_iter().rev();
         let evicted_times =
@@ -62,30 +98,102 @@ impl SubscribedQuery {
         let recorded = latest
             .list_catalogs_after(timestamp)
             .map(|catalog| (catalog.get_change_timestamp(), catalog.with_privileges_of(latest)));
-        let mut first_change: Option<(Timestamp, CatalogReadSet)> = None;
+        let mut first_change: Option<(PlanChange, CatalogReadSet, Verdict)> = None;
         for (changed_at, catalog) in
             recorded.chain(evicted_times.map(|added_at| (added_at, latest.rewind_to(added_at))))
         {
-            if changed_at >= self.up_to || self.validated_read_set.is_unchanged(&catalog) {
+            if changed_at >= self.up_to || self.validated_read_set.is_unchanged_for_streams(&catalog) {
                 continue;
             }
-            if let Some((first_timestamp, _)) =
-                first_change.as_mut().filter(|(_, read_set)| read_set.is_unchanged(&catalog))
+            let change = PlanChange { timestamp: changed_at, catalog: Arc::new(catalog), has_new_plan: true };
+            if let Some((first, ..)) =
+                first_change.as_mut().filter(|(_, read_set, _)| read_set.is_unchanged_for_streams(&change.catalog))
             {
-                *first_timestamp = changed_at;
+                *first = change;
                 continue;
             }
-            let read_set = self.parsed.collect_read_set(&catalog, &self.context, &self.list_parameter_hints());
-            match self.has_same_rows(&Arc::new(catalog))? {
-                true => self.validated_read_set = Arc::new(read_set),
-                false => first_change = Some((changed_at, read_set)),
+            let read_set = self.parsed.collect_read_set(&change.catalog, &self.context, &self.list_parameter_hints());
+            match self.judge_catalog(&change.catalog)? {
+                Verdict::Continue => self.validated_read_set = Arc::new(read_set),
+                verdict => first_change = Some((change, read_set, verdict)),
             }
         }
-        let Some((changed_at, _)) = first_change else { return Ok(()) };
-        let message = format!("DDL at timestamp {changed_at} changes the result of the subscription");
-        Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message)
-            .with_detail("A name or a constant of its query has another meaning, or an added column changes its rows.")
-            .with_hint(format!("Resume UP TO {changed_at}, and then subscribe with a snapshot AS OF {changed_at}.")))
+        let widening = self.find_view_widening(latest);
+        match first_change
+            .filter(|(change, ..)| widening.as_ref().is_none_or(|other| change.timestamp <= other.timestamp))
+        {
+            Some((change, _, Verdict::End)) => Err(build_change_error(change.timestamp)),
+            change => Ok(change.map(|(change, ..)| change).or(widening)),
+        }
+    }
+
+    /// Lists the relations of the plan, each with its version in `later`, whose definitions differ.
+    fn list_redefined_items<'a>(&'a self, later: &'a Catalog) -> impl Iterator<Item = (&'a Arc<Item>, &'a Arc<Item>)> {
+        let ids = self.compiled.read_set.list_definitions().map(|(id, _)| id);
+        let versions = ids.filter_map(|id| self.catalog.get_item(id).zip(later.get_item(id)));
+        versions.filter(|(old, new)| old.revision.definition_number != new.revision.definition_number)
+    }
+
+    /// Returns the time of a redefinition after `timestamp` that can need another plan, and whose catalog is evicted.
+    fn find_evicted_change(&self, latest: &Catalog, timestamp: Timestamp) -> Option<Timestamp> {
+        let oldest = (timestamp < latest.get_history_since()).then(|| latest.rewind_to(latest.get_history_since()))?;
+        let changed = self.list_redefined_items(&oldest).filter(|(old, new)| !is_plan_independent(old, new));
+        changed.map(|(_, new)| new.revision.defined_at).filter(|defined_at| *defined_at > timestamp).min()
+    }
+
+    /// Returns the first time at which a materialized view has more columns than its stream expects.
+    fn find_view_widening(&self, latest: &Catalog) -> Option<PlanChange> {
+        let find_time = |(id, _)| {
+            let view = latest.get_item(id)?.as_materialized_view()?;
+            let added_count =
+                view.columns.len().checked_sub(self.catalog.get_current().get_item(id)?.get_columns().len())?;
+            view.column_timestamps.get(view.column_timestamps.len() - added_count).copied()
+        };
+        let timestamp =
+            self.compiled.read_set.list_definitions().filter_map(find_time).min().filter(|time| *time < self.up_to)?;
+        Some(PlanChange {
+            timestamp,
+            catalog: Arc::new(self.catalog.clone().with_privileges_of(latest)),
+            has_new_plan: false,
+        })
+    }
+
+    fn judge_catalog(&self, later: &Arc<Catalog>) -> SqlResult<Verdict> {
+        let (redefined, replacing) =
+            (Vec::from_iter(self.list_redefined_items(later)), self.compiled.read_set.find_replacing_item(later));
+        let continue_if = |is_same| if is_same { Verdict::Continue } else { Verdict::End };
+        if redefined.is_empty() && replacing.is_none_or(|item| item.renamed_at <= self.catalog.get_change_timestamp()) {
+            return self.has_same_rows(later).map(continue_if);
+        }
+        let (Some((mut old, old_columns)), Some((new, new_columns))) =
+            (self.plan_without_barriers(&self.catalog)?, self.plan_without_barriers(later)?)
+        else {
+            return Ok(continue_if(
+                replacing.is_none() && redefined.iter().all(|(old, new)| is_plan_independent(old, new)),
+            ));
+        };
+        let [old_columns, new_columns] = [old_columns, new_columns].map(Option::unwrap_or_default);
+        let mut pairs = old_columns.iter().zip(&new_columns).take(self.columns.len());
+        if pairs.len() < self.columns.len() || pairs.clone().any(|(old, new)| old.scalar_type != new.scalar_type) {
+            return Ok(Verdict::End);
+        }
+        widen_inputs(&mut old, later);
+        let normalize_plan = |plan: RelationExpr, columns: &[Column]| {
+            let (inputs, arity) =
+                (later.extract_items(plan.list_collections()), plan.get_arity() + self.columns.len() - columns.len());
+            optimize(optimize(plan.project((0..arity).collect()), &inputs), &inputs)
+        };
+        Ok(
+            if redefined.iter().all(|(old, new)| old.get_key_columns() == new.get_key_columns())
+                && normalize_plan(old, &old_columns) == normalize_plan(new, &new_columns)
+            {
+                Verdict::Continue
+            } else if pairs.all(|(old, new)| old.name == new.name) {
+                if planted::is_active("subscriber-keeps-plan") { Verdict::Continue } else { Verdict::ChangePlan }
+            } else {
+                Verdict::End
+            },
+        )
     }
 
     /// Returns whether the subscription may pass a time whose catalog is `later`.
@@ -148,6 +256,31 @@ impl SubscribedQuery {
 
     fn list_parameter_hints(&self) -> Vec<Option<ScalarType>> {
         self.compiled.parameter_types.iter().copied().map(Some).collect()
+    }
+}
+
+fn build_change_error(changed_at: Timestamp) -> SqlError {
+    let message = format!("DDL at timestamp {changed_at} changes the result of the subscription");
+    SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message)
+        .with_detail("A name or a constant of its query has another meaning, or a column changes its rows.")
+        .with_hint(format!("Resume UP TO {changed_at}, and then subscribe with a snapshot AS OF {changed_at}."))
+}
+
+/// Returns whether every plan over the version `old` of a relation stays right for the version `new`.
+fn is_plan_independent(old: &Item, new: &Item) -> bool {
+    let describe_column = |(index, column): (usize, &Column)| (index, column.scalar_type, column.nullable);
+    let [old_columns, new_columns] =
+        [old, new].map(|item| Vec::from_iter(item.list_visible_columns().map(describe_column)));
+    old.is_collection() && old.get_key_columns() == new.get_key_columns() && new_columns.starts_with(&old_columns)
+}
+
+/// Makes `plan` read the columns that its inputs have in `catalog`, and discard the added ones.
+fn widen_inputs(plan: &mut RelationExpr, catalog: &Catalog) {
+    match *plan {
+        RelationExpr::Get { collection, arity, .. } if let Some(item) = catalog.get_item(collection) => {
+            *plan = item.build_get().project((0..arity).collect());
+        }
+        _ => plan.list_inputs_mut().into_iter().for_each(|input| widen_inputs(input, catalog)),
     }
 }
 

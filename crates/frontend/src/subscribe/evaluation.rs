@@ -6,7 +6,7 @@ use tidemark_dataflow::{Dataflow, Limits, Source};
 use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
 use tidemark_protocol::stream::StreamStart;
 use tidemark_repr::work::run_without_waiting;
-use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, planted};
+use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, planted};
 use tidemark_sql::optimizer::{can_operator_fail, find_unique_key};
 use tidemark_sql::plan::SubscribePlan;
 
@@ -29,6 +29,10 @@ pub struct Evaluation {
     /// See [`Self::get_snapshot_limit_bytes`].
     is_stateless: bool,
     has_distinct_rows: bool,
+    /// The retractions of the result of an earlier plan, until the snapshot has them.
+    retractions: Option<RowBatch>,
+    /// The first time at which the client lacks the result of that plan, until a span covers it.
+    pending_lower: Option<Timestamp>,
 }
 
 impl Evaluation {
@@ -61,7 +65,18 @@ impl Evaluation {
             as_of,
             with_snapshot: plan.with_snapshot,
             limit_bytes,
+            retractions: None,
+            pending_lower: None,
         })
+    }
+
+    /// Makes the snapshot a change from `rows`, which the client has for the time before `lower`.
+    pub fn continue_from(&mut self, rows: &RowBatch, lower: Timestamp, first_live_time: Timestamp) -> SqlResult<()> {
+        self.upsert_state.as_mut().map(|state| state.apply_changes(rows)).transpose()?;
+        self.failures = FailureTracker::new(lower - 1, first_live_time);
+        (self.retractions, self.pending_lower) =
+            (Some(rows.iter().map(|(row, diff)| (row, -diff)).collect()), Some(lower));
+        Ok(())
     }
 
     pub fn get_sources(&self) -> &[Source] {
@@ -134,13 +149,17 @@ impl Evaluation {
             // An interruption here would lose the remaining outputs.
             run_without_waiting(|| self.process_output(batch, sequencer))?;
         }
-        sequencer.advance_upper(self.failures.advance_upper(upper));
+        sequencer.advance_upper(self.failures.advance_upper(upper).min(self.pending_lower.unwrap_or(upper)));
         Ok(())
     }
 
-    fn process_output(&mut self, batch: UpdateBatch, sequencer: &mut Sequencer) -> SqlResult<()> {
+    fn process_output(&mut self, mut batch: UpdateBatch, sequencer: &mut Sequencer) -> SqlResult<()> {
+        if let Some(retractions) = self.retractions.take() {
+            batch.rows = RowBatch::from_iter(retractions.iter().chain(&batch.rows)).consolidate();
+        }
         let span = self.failures.push_batch(batch)?;
         if let Some(mut span) = span {
+            span.lower = self.pending_lower.take().unwrap_or(span.lower);
             if let Some(state) = &mut self.upsert_state {
                 span.rows = state.apply_changes(&span.rows)?;
             }
@@ -171,7 +190,7 @@ impl Evaluation {
 
 /// Returns whether no batch of `source` has a row twice. That holds for whole rows of a view, whose dataflow consolidates them.
 fn has_consolidated_batches(Source { collection, mfp }: &Source, catalog: &Catalog) -> bool {
-    let view = catalog.get_item(*collection).and_then(|item| item.as_materialized_view());
+    let view = catalog.get_current().get_item(*collection).and_then(|item| item.as_materialized_view());
     view.is_some_and(|view| {
         (0..view.columns.len()).all(|column| column < mfp.input_arity && mfp.projection.contains(&column))
     })

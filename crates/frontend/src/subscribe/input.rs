@@ -75,8 +75,9 @@ impl Input {
         let item = catalog.get_item(*collection);
         let item = item.ok_or_else(|| SqlError::internal(format!("collection {collection} is not in the catalog")))?;
         // The rows of a table can have more or fewer columns than its definition.
-        let is_unchanged =
-            mfp.is_identity() && item.as_table().is_none() && mfp.input_arity == item.get_columns().len();
+        let is_unchanged = mfp.is_identity()
+            && item.as_table().is_none()
+            && mfp.input_arity == catalog.get_current().get_item(item.id).unwrap_or(item).get_columns().len();
         let indexes = item.find_fixed_partition(mfp).map_or(0..item.get_partition_count(), |index| index..index + 1);
         Ok(Self {
             collection: *collection,

@@ -15,6 +15,7 @@ mod failures;
 mod input;
 mod multiset;
 mod paged_snapshot;
+mod plan_switch;
 mod position;
 mod resume_token;
 mod router;
@@ -37,11 +38,11 @@ use tidemark_timeline::{JoinedInputsHold, SnapshotHold, SubscriptionHold};
 
 pub use self::alarm::PublicationTimer;
 pub use self::copy::{EncodingCache, SubscriptionEncoder};
-pub use self::definition::SubscribedQuery;
+pub use self::definition::{PlanChange, SubscribedQuery};
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
-use self::input::InputStream;
 pub use self::input::StreamContext;
+use self::plan_switch::{PlanStarter, RunningPlan};
 pub use self::position::{
     check_archived_views, check_position, check_resume_time, find_upgrade_after, is_table_projection,
     wait_until_in_lineage,
@@ -66,11 +67,13 @@ pub struct SubscriptionRequest<'a> {
     /// The oracle's read timestamp when the statement started.
     pub read_timestamp: Timestamp,
     pub parameters: &'a [Datum<'a>],
-    pub context: &'a dyn Context,
+    pub context: Box<dyn Context + Send + Sync>,
 }
 
 /// The number of unsent rows from which no further timestamp is added, which bounds the answer to `FETCH ALL`.
 pub const MAX_BACKLOG_ROW_COUNT: usize = 100_000;
+
+type NextPlan = futures::future::BoxFuture<'static, SqlResult<(SubscribedQuery, RunningPlan)>>;
 
 /// A running subscription.
 pub struct Subscription {
@@ -99,15 +102,18 @@ pub struct Subscription {
     _joined_inputs_hold: Option<JoinedInputsHold>,
     /// The client and the time of `holds`, until a progress row may rely on them.
     pending_acknowledgment: Option<(ReadCoordinator, Timestamp)>,
+    starter: Arc<PlanStarter>,
+    /// Present while the dataflow after a change of the plan starts.
+    next_plan: Option<parking_lot::Mutex<NextPlan>>,
 }
 
 impl Subscription {
     /// Builds the dataflow and opens its streams.
-    pub fn start(frontend: &Frontend, request: SubscriptionRequest<'_>) -> SqlResult<Self> {
+    pub fn start(frontend: &Arc<Frontend>, request: SubscriptionRequest<'_>) -> SqlResult<Self> {
         let SubscriptionRequest {
             plan,
             catalog,
-            access,
+            mut access,
             as_of: snapshot_hold,
             up_to,
             read_timestamp,
@@ -115,28 +121,25 @@ impl Subscription {
             context,
         } = request;
         let as_of = snapshot_hold.get_timestamp();
-        let relation = bind_relation(&plan.relation, parameters, context);
+        if catalog.get_change_timestamp() < catalog.get_current().get_change_timestamp() {
+            access.find_plan_change(&frontend.node.control.get_metadata().catalog, as_of)?;
+        }
         // A subscription whose last time has no result must not end as if it were complete.
         let first_live_time = up_to.map_or(read_timestamp, |up_to| read_timestamp.min(up_to.saturating_sub(1)));
-        let limit_bytes = frontend.config.max_result_bytes;
-        let evaluation = Evaluation::new(&relation, plan, &catalog, as_of, first_live_time, limit_bytes)?;
-        let sources = evaluation.get_sources();
-        let collections: Arc<[_]> = plan.relation.list_collections().into_iter().collect();
-        let holds = collections.iter().map(|collection| frontend.reads.hold_subscription(*collection)).collect();
-        let (client, start) = (&frontend.streams.client, evaluation.get_stream_start());
+        let (parameters, column_count) = (Row::pack(parameters.iter().copied()), plan.relation.get_arity());
+        let starter =
+            Arc::new(PlanStarter { frontend: frontend.clone(), parameters, context, first_live_time, column_count });
+        let RunningPlan { catalog, stream, evaluation, holds, joined_inputs_hold } =
+            starter.start_plan(plan, catalog, as_of, true)?;
         let paging_bytes = evaluation.get_snapshot_limit_bytes(frontend.config.max_buffered_result_bytes);
-        let open_stream =
-            |sources| client.open_with_snapshot_limit(sources, start, paging_bytes.unwrap_or(limit_bytes));
-        let stream = InputStream::open(&frontend.streams, &catalog, sources, open_stream)?;
         let snapshot_pages = match (paging_bytes, &*stream.inputs) {
             // `UP TO` excludes the snapshot.
             (Some(_), [_]) if up_to == Some(as_of) => Some(Producer::Finished(Ok(()))),
             (Some(_), [input]) => Some(paged_snapshot::create_snapshot_pages(frontend, &catalog, input, as_of)),
             _ => None,
         };
-        let stream = SubscriptionInput::new(stream, &frontend.subscriber_groups);
         let envelope = Envelope {
-            column_count: relation.get_arity(),
+            column_count,
             upsert_key_count: plan.upsert_key_count,
             with_progress: plan.with_progress,
             with_resume_token: plan.with_resume_token,
@@ -160,7 +163,9 @@ impl Subscription {
             output_bytes: 0,
             memory: MemoryReservation::default(),
             holds,
-            _joined_inputs_hold: (collections.len() > 1).then(|| frontend.reads.hold_joined_inputs(collections)),
+            _joined_inputs_hold: joined_inputs_hold,
+            starter,
+            next_plan: None,
             pending_acknowledgment: plan.with_progress.then(|| (frontend.reads.clone(), read_timestamp)),
         })
     }
@@ -224,6 +229,12 @@ impl Subscription {
         if self.snapshot_pages.is_some() && self.sequencer.get_upper() > self.as_of {
             return Box::pin(self.deliver_snapshot_page()).await;
         }
+        let plan_end = self.access.get_plan_end();
+        let reached_time =
+            self.evaluation.get_failure().map_or(self.sequencer.get_upper(), |failure| failure.timestamp);
+        if self.next_plan.is_some() || (reached_time >= plan_end && plan_end < Timestamp::MAX) {
+            return Box::pin(self.switch_plan()).await;
+        }
         if self.sequencer.get_upper() >= self.sequencer.get_due_time() {
             return self.wait_and_deliver_events(self.sequencer.get_release_time()).await;
         }
@@ -231,7 +242,7 @@ impl Subscription {
             return self.wait_and_deliver_events(failure.timestamp).await;
         }
         self.resize_memory(0)?;
-        let due_time = self.sequencer.get_due_time().min(self.evaluation.get_due_time());
+        let due_time = self.sequencer.get_due_time().min(self.evaluation.get_due_time()).min(plan_end);
         let receive_advance = async {
             match self.evaluation.take_backlog() {
                 Some(backlog) => Ok(backlog),
@@ -240,7 +251,7 @@ impl Subscription {
         };
         let advance = tokio::select! {
             biased;
-            error = self.access.wait_until_revoked() => return Err(error),
+            result = self.access.wait_for_change() => return result,
             advance = receive_advance => advance,
         };
         if matches!(advance, Err(StreamError::SnapshotTooLarge { .. })) && self.snapshot_pages.is_some() {
@@ -248,7 +259,8 @@ impl Subscription {
             self.stream.reopen_without_rows(self.as_of);
             return Ok(());
         }
-        let advance = advance.map_err(|error| error.to_sql_error(&self.catalog))?;
+        let mut advance = advance.map_err(|error| error.to_sql_error(&self.catalog))?;
+        advance.updates.retain(|update| update.batch.timestamp < plan_end);
         let input_bytes = advance.updates.iter().map(|update| update.batch.get_byte_size()).sum();
         self.resize_memory(input_bytes)?;
         // The first advance of a stream completes its start time.
@@ -258,6 +270,32 @@ impl Subscription {
         self.evaluation.start_step(advance, &mut self.sequencer)?;
         self.evaluation.wait_for_step(&mut self.sequencer).await?;
         self.resize_memory(0)
+    }
+
+    /// Replaces the dataflow, which has reached the end of its plan. Cancel safe.
+    async fn switch_plan(&mut self) -> SqlResult<()> {
+        let (query, change) = self.access.get_plan_change().ok_or_else(|| SqlError::internal("the plan has no end"))?;
+        let change = change.clone();
+        let next_plan = self.next_plan.get_or_insert_with(|| {
+            let lower = self.sequencer.truncate_spans(change.timestamp);
+            let start =
+                self.starter.clone().start_next_plan(query.clone(), self.catalog.clone(), change.clone(), lower);
+            parking_lot::Mutex::new(Box::pin(start))
+        });
+        // An error of the new plan must not be visible ahead of the oracle.
+        self.starter.frontend.node.control.wait_until_published(change.timestamp).await;
+        let (query, plan) = next_plan.get_mut().await?;
+        self.next_plan = None;
+        RunningPlan {
+            catalog: self.catalog,
+            stream: self.stream,
+            evaluation: self.evaluation,
+            holds: self.holds,
+            joined_inputs_hold: self._joined_inputs_hold,
+        } = plan;
+        self.pending_acknowledgment =
+            self.envelope.with_progress.then(|| (self.starter.frontend.reads.clone(), change.timestamp));
+        self.access.switch_query(query, &change)
     }
 
     /// Delivers the next page of the snapshot, or ends it.
@@ -289,7 +327,12 @@ impl Subscription {
     async fn wait_and_deliver_events(&mut self, due_time: Timestamp) -> SqlResult<()> {
         self.wait_for_acknowledgment().await;
         self.stream.get_alarm().wait_until_published(due_time).await;
+        let plan_end = self.access.get_plan_end();
         let mut published = self.access.wait_until_readable(due_time).await?;
+        // The next call removes what the dataflow has computed after the end of its plan.
+        if self.access.get_plan_end() != plan_end {
+            return Ok(());
+        }
         if self.envelope.with_progress {
             published = published.min(wait_until_in_lineage(&self.access.watch_lineage(), due_time).await);
         }

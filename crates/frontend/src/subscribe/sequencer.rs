@@ -105,6 +105,21 @@ impl Sequencer {
         self.upper = upper;
     }
 
+    /// Removes the spans that reach `end`, and returns the first time that is then incomplete.
+    pub fn truncate_spans(&mut self, end: Timestamp) -> Timestamp {
+        self.upper = self.upper.min(end);
+        while let Some(span) = self.spans.pop_back_if(|span| span.timestamp >= end) {
+            self.upper = self.upper.min(span.lower);
+        }
+        assert!(self.progress <= self.upper, "the marker {} has passed the end {end} of the plan", self.progress);
+        self.upper
+    }
+
+    /// Returns the changes at the `AS OF` time.
+    pub fn into_snapshot(mut self) -> RowBatch {
+        self.spans.pop_front().filter(|span| span.timestamp == self.as_of).map(|span| span.rows).unwrap_or_default()
+    }
+
     /// Returns the first incomplete time.
     pub fn get_upper(&self) -> Timestamp {
         self.upper

@@ -192,7 +192,7 @@ fn find_key_filter(mfp: Option<&Mfp>) -> Option<KeyFilter> {
 /// The changes of a subscription's sources, from its own stream or from a shared one.
 pub struct SubscriptionInput {
     context: StreamContext,
-    inputs: Arc<[Input]>,
+    pub inputs: Arc<[Input]>,
     alarm: Arc<Alarm>,
     /// `None` while the membership has all updates from `upper` on.
     own_stream: Option<Box<InputStream>>,

@@ -52,13 +52,16 @@ pub struct ClusterSource {
     state: Arc<SourceState>,
 }
 
+/// A view and the number of its revision.
+type RevisionKey = (CollectionId, u32);
+
 struct SourceState {
     cache: PartitionCache,
     lookups: LookupMonitor,
     control: ControlClient,
     changes: RwLock<ChangeTracker>,
     /// The base tables of views that have lagged, or `None` for those with a temporal filter.
-    base_tables: Mutex<HashMap<CollectionId, Option<Arc<[CollectionId]>>>>,
+    base_tables: Mutex<HashMap<RevisionKey, Option<Arc<[CollectionId]>>>>,
     recomputer: Recomputer,
     /// The rounds of peeks that a prefetch has missed in part, and answered whole.
     prefetch_counts: [metrics::Counter; 2],
@@ -142,6 +145,15 @@ impl ClusterSource {
     /// Returns the client that asks the workers.
     pub fn get_peek_client(&self) -> &PeekClient {
         &self.peeks
+    }
+
+    /// Waits until the workers of `views` have computed `timestamp`, and fails as a read of them would.
+    pub async fn wait_for_views(
+        &self,
+        timestamp: Timestamp,
+        views: impl IntoIterator<Item = CollectionId>,
+    ) -> SqlResult<()> {
+        self.peeks.peek_all(timestamp, crate::view_definition::build_probes(views)).wait().await.map(drop)
     }
 
     fn send_peeks<'a>(&'a self, context: &'a StatementContext<'a>, peeks: Vec<Peek>) -> ReportingCall<'a> {
@@ -346,19 +358,22 @@ impl SourceState {
 
     fn find_unchanged_since(&self, context: &StatementContext<'_>, partition: PartitionId) -> Option<Timestamp> {
         let tables = self.find_base_tables(context.catalog, partition.collection)?;
-        self.changes.read().find_unchanged_since(&tables, context.timestamp)
+        // The replacement of the view, or of one below it, counts as a write.
+        let changed_at = context.catalog.get_item(partition.collection)?.revision.changed_at;
+        let since = self.changes.read().find_unchanged_since(&tables, context.timestamp)?;
+        Some(since.max(changed_at)).filter(|since| *since <= context.timestamp)
     }
 
     /// Returns the base tables of `collection` if it can change only when they do.
     fn find_base_tables(&self, catalog: &Catalog, collection: CollectionId) -> Option<Arc<[CollectionId]>> {
-        catalog.get_item(collection)?;
+        let key = (collection, catalog.get_item(collection)?.revision.number);
         let mut cache = self.base_tables.lock();
         if cache.len() >= MAX_CACHED_VIEW_COUNT {
             cache.clear();
         }
         let list_tables =
             || (!catalog.is_temporal(collection)).then(|| catalog.list_base_tables(collection).into_iter().collect());
-        cache.entry(collection).or_insert_with(list_tables).clone()
+        cache.entry(key).or_insert_with(list_tables).clone()
     }
 
     fn report_wait(&self, context: &StatementContext<'_>, mut pending: Vec<(PartitionId, Option<NodeId>)>) {

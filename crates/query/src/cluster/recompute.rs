@@ -96,12 +96,12 @@ fn insert_bounded<K: std::hash::Hash + Eq, V>(cache: &mut HashMap<K, V>, key: K,
     cache.insert(key, value);
 }
 
-/// Lists the collections that `view` reads and their indexes, which determine its plans.
-fn list_plan_inputs(catalog: &Catalog, view: &Item) -> Vec<Arc<Item>> {
+/// Lists `view`, the collections that it reads and their indexes, which determine its plans.
+fn list_plan_inputs(catalog: &Catalog, view: &Arc<Item>) -> Vec<Arc<Item>> {
     let collections =
         find_definition(catalog, view.id).into_iter().flat_map(|definition| definition.list_collections());
     let list_items = |id| catalog.get_item(id).into_iter().chain(catalog.list_indexes(id).map(|(index, _)| index));
-    collections.flat_map(list_items).cloned().collect()
+    collections.flat_map(list_items).chain([view]).cloned().collect()
 }
 
 /// Plans lookups of `columns` in `view`, if every input is read by an index.
@@ -139,7 +139,7 @@ impl Recomputer {
         let view = context.catalog.get_item(peek.peek.partition.collection)?;
         // The program compares with `=`, which finds no NULL key.
         let has_null = keys.iter().any(|key| key.iter().any(|datum| datum.is_null()));
-        if context.timestamp < view.created_at || keys.len() > MAX_KEY_COUNT || has_null {
+        if context.timestamp < view.created_at.max(view.revision.changed_at) || keys.len() > MAX_KEY_COUNT || has_null {
             return None;
         }
         let (key, inputs) = ((view.id, columns.clone()), list_plan_inputs(context.catalog, view));

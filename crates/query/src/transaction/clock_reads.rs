@@ -125,8 +125,8 @@ impl Transaction {
             };
         }
         let values = plan.context_values.iter().map(|value| context.values.get_value(value)).collect();
-        let reads_created_item =
-            self.committed_catalog.is_some() && plan.list_collections().into_iter().any(|id| self.has_created(id));
+        let reads_created_item = self.committed_catalog.is_some()
+            && plan.list_collections().into_iter().any(|id| self.has_defined(context.catalog, id));
         let read = ClockRead {
             plan: plan.clone(),
             parameters,

@@ -46,6 +46,15 @@ impl Transaction {
         self.committed_catalog.as_ref().is_some_and(|catalog| catalog.get_item(id).is_none())
     }
 
+    /// Returns whether no worker has the collection `id` as the transaction's `catalog` defines it: the transaction has created
+    /// it, or has replaced it or a view below it.
+    pub(crate) fn has_defined(&self, catalog: &Catalog, id: CollectionId) -> bool {
+        let get_revision = |catalog: &Catalog| {
+            catalog.get_item(id).map(|item| item.as_materialized_view().map(|_| item.revision.number))
+        };
+        self.committed_catalog.as_ref().is_some_and(|committed| get_revision(committed) != get_revision(catalog))
+    }
+
     /// Returns the committed rows for `peeks`, which look up keys of one table.
     pub(crate) async fn fetch_committed_rows(
         &self,

@@ -72,8 +72,11 @@ impl<S: ReadSource> WrittenViewSource<'_, S> {
     /// written table receives none.
     fn find_table_columns(&self, catalog: &Catalog, view_column: StoredColumn) -> Option<BTreeSet<StoredColumn>> {
         let (mut pending_columns, mut table_columns) = (BTreeSet::from([view_column]), BTreeSet::new());
-        // An input has a lower identifier than its view, so this order visits each column once.
+        let mut visited_columns = BTreeSet::new();
         while let Some((collection, column)) = pending_columns.pop_last() {
+            if !visited_columns.insert((collection, column)) {
+                continue;
+            }
             let Some(definition) = find_definition(catalog, collection) else {
                 table_columns.insert((collection, column));
                 continue;

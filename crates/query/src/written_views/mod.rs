@@ -73,7 +73,7 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
 
     fn is_answered_locally(&self, catalog: &Catalog, peek: &Peek) -> bool {
         let collection = peek.partition.collection;
-        self.transaction.has_created(collection)
+        self.transaction.has_defined(catalog, collection)
             || find_definition(catalog, collection).is_some() && self.is_written(catalog, collection)
     }
 
@@ -137,7 +137,7 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
                 if self.checked_views.lock().contains(&input) || !visited.insert(input) {
                     continue;
                 }
-                if self.transaction.has_created(input) || self.is_written(catalog, input) {
+                if self.transaction.has_defined(catalog, input) || self.is_written(catalog, input) {
                     let columns = (0..find_definition(catalog, input).map_or(0, |plan| plan.get_arity())).collect();
                     self.check_rows(context, input, columns).await?;
                     pending.push(input);
@@ -161,7 +161,7 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
         view: CollectionId,
         columns: BTreeSet<usize>,
     ) -> SqlResult<Option<RowBatch>> {
-        let has_healthy_stored_rows = !self.transaction.has_created(view)
+        let has_healthy_stored_rows = !self.transaction.has_defined(context.catalog, view)
             && probe_views(std::iter::once(view), context, self.stored).await.is_ok();
         let affected_rows = match has_healthy_stored_rows {
             true => self.fetch_affected_rows(context, view, columns).await?,

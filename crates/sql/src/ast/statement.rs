@@ -134,6 +134,12 @@ pub(crate) enum Show {
 pub(crate) enum Ddl {
     CreateTable(CreateTable),
     CreateView(Box<CreateView>),
+    CreateTableAs(CreateTableAs),
+    Refresh(ObjectName),
+    AlterSchema {
+        name: String,
+        action: SchemaAction,
+    },
     CreateIndex {
         name: Option<String>,
         on: ObjectName,
@@ -190,9 +196,57 @@ pub(crate) enum Ddl {
 
 #[derive(Clone, Debug)]
 pub(crate) enum AlterAction {
-    AddColumn { column: ColumnDefinition, if_not_exists: bool },
+    AddColumn {
+        column: ColumnDefinition,
+        if_not_exists: bool,
+    },
     SetRetainHistory(u64),
     SetPartitionCount(Option<u32>),
+    SetCluster(String),
+    Rename(String),
+    SetSchema(String),
+    /// `None` stands for the current role.
+    SetOwner(Option<String>),
+    AlterColumn {
+        name: String,
+        action: ColumnAction,
+    },
+    AddConstraint(Constraint),
+    DropConstraint {
+        name: String,
+        if_exists: bool,
+    },
+    RenameConstraint {
+        name: String,
+        new_name: String,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum ColumnAction {
+    Rename(String),
+    Drop { if_exists: bool, cascade: bool },
+    SetType(ScalarType),
+    SetDefault(Option<SourceExpr>),
+    SetNullable(bool),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum SchemaAction {
+    Rename(String),
+    Swap(String),
+    SetOwner(Option<String>),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct CreateTableAs {
+    pub name: ObjectName,
+    pub if_not_exists: bool,
+    pub columns: Vec<String>,
+    pub retain_history_ms: u64,
+    pub query: Box<Query>,
+    pub query_sql: String,
+    pub with_data: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -118,8 +118,7 @@ impl<'a> CatalogReader<'a> {
 
     /// Returns the entry of the relation `name` among the inputs of the stored definition.
     pub(super) fn find_input(&self, name: &ObjectName) -> Option<&'a ViewInput> {
-        let is_in_schema = |input: &ViewInput| name.schema.as_ref().is_none_or(|schema| *schema == input.name.schema);
-        self.inputs.iter().find(|input| input.name.item == name.name && is_in_schema(input))
+        crate::definition::find_input(self.inputs, name)
     }
 
     /// Returns `view`, which [`Self::find_relation`] returned, and the plain views that it expands to, each after its inputs.
@@ -145,7 +144,11 @@ impl<'a> CatalogReader<'a> {
     /// Resolves `name`, and records the definitions that a read of it uses.
     pub(super) fn find_relation(&self, name: &ObjectName) -> Option<Relation<'a>> {
         self.has_lookups.set(true);
-        let relation = match self.find_input(name).map(|input| &input.name.schema).or(name.schema.as_ref()) {
+        let input = self.find_input(name);
+        let relation = match input.map(|input| &input.name.schema).or(name.schema.as_ref()) {
+            _ if let Some(item) = input.and_then(|input| input.item.as_ref()) => {
+                self.catalog.get_item(item.id).map(Relation::Item)
+            }
             Some(schema) => (find_system_relation(schema, &name.name).map(Relation::System))
                 .or_else(|| self.find_item(schema, &name.name).map(Relation::Item)),
             None => self.search_relation(&name.name),

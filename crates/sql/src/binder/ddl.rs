@@ -6,31 +6,33 @@ use tidemark_repr::{SqlError, SqlResult, SqlState};
 use super::Binder;
 use super::size::check_definition_size;
 use super::write::resolve_column_names;
-use crate::ast::{AlterAction, Ddl, ObjectName, ObjectType};
+use crate::ast::{Ddl, ObjectName, ObjectType};
 use crate::limits::MAX_IDENTIFIER_BYTES;
-use crate::plan::DdlPlan;
+use crate::plan::{DdlPlan, DdlStep};
 
 /// The operations and notices of a statement.
 #[derive(Default)]
 pub(super) struct Changes {
     pub operations: Vec<CatalogOp>,
     pub notices: Vec<String>,
+    pub steps: Vec<DdlStep>,
 }
 
 impl From<CatalogOp> for Changes {
     fn from(operation: CatalogOp) -> Self {
-        Self { operations: vec![operation], notices: Vec::new() }
+        Self { operations: vec![operation], ..Self::default() }
     }
 }
 
 impl Changes {
     pub fn new_skipped(reason: impl std::fmt::Display) -> Self {
-        Self { operations: Vec::new(), notices: vec![format!("{reason}, skipping")] }
+        Self { notices: vec![format!("{reason}, skipping")], ..Self::default() }
     }
 
     pub fn append(&mut self, other: Self) {
         self.operations.extend(other.operations);
         self.notices.extend(other.notices);
+        self.steps.extend(other.steps);
     }
 }
 
@@ -46,6 +48,11 @@ fn get_tag(ddl: &Ddl) -> &'static str {
         Ddl::AlterRole { .. } => "ALTER ROLE",
         Ddl::AlterCluster { .. } => "ALTER CLUSTER",
         Ddl::AlterItem { item_type: ItemType::Table, .. } => "ALTER TABLE",
+        Ddl::AlterItem { item_type: ItemType::View, .. } => "ALTER VIEW",
+        Ddl::AlterItem { item_type: ItemType::Index, .. } => "ALTER INDEX",
+        Ddl::AlterSchema { .. } => "ALTER SCHEMA",
+        Ddl::CreateTableAs(_) => "CREATE TABLE AS",
+        Ddl::Refresh(_) => "REFRESH MATERIALIZED VIEW",
         Ddl::AlterItem { .. } => "ALTER MATERIALIZED VIEW",
         Ddl::Drop { object_type, .. } => match object_type {
             ObjectType::Item(ItemType::Table) => "DROP TABLE",
@@ -75,7 +82,7 @@ pub(super) fn generate_name(stem: &str, suffix: &str, is_used: impl Fn(&str) -> 
 impl Binder<'_> {
     pub(super) fn bind_ddl(&mut self, ddl: &Ddl) -> SqlResult<DdlPlan> {
         self.catalog.is_ddl = true;
-        let Changes { operations, notices } = self.bind_changes(ddl)?;
+        let Changes { operations, notices, steps } = self.bind_changes(ddl)?;
         if self.has_parameters {
             return Err(SqlError::new(
                 SqlState::UNDEFINED_PARAMETER,
@@ -84,12 +91,19 @@ impl Binder<'_> {
         }
         check_definition_size(&operations, self.statement_text)?;
         let conditions = self.catalog.get_read_set().list_conditions().cloned().collect();
-        Ok(DdlPlan { operations, conditions, tag: get_tag(ddl), notices })
+        Ok(DdlPlan { operations, conditions, tag: get_tag(ddl), notices, steps })
     }
 
     fn bind_changes(&mut self, ddl: &Ddl) -> SqlResult<Changes> {
         match ddl {
             Ddl::CreateTable(table) => self.bind_create_table(table),
+            Ddl::CreateTableAs(table) => self.bind_create_table_as(table),
+            Ddl::AlterSchema { name, action } => self.bind_alter_schema(name, action),
+            Ddl::Refresh(name) => {
+                let item = self.resolve_typed_item(name, ItemType::MaterializedView)?;
+                self.check_item_ownership(item)?;
+                Ok(Changes { steps: vec![DdlStep::WaitForView(item.id)], ..Changes::default() })
+            }
             Ddl::CreateView(view) => self.bind_create_view(view),
             Ddl::CreateIndex { name, on, columns, if_not_exists } => {
                 self.bind_create_index(name.as_deref(), on, columns, *if_not_exists)
@@ -172,6 +186,7 @@ impl Binder<'_> {
         self.check_item_ownership(item)?;
         self.check_schema_privilege(&item.name.schema, Privilege::Create)?;
         self.dependencies.insert(item.id);
+        self.catalog.record_condition(item.build_revision_condition());
         let schema = item.name.schema.clone();
         let is_used = |name: &str| self.catalog.find_item(&schema, name).is_some();
         let name = name.map_or_else(
@@ -180,37 +195,6 @@ impl Binder<'_> {
         );
         let index = Index { on: item.id, columns: resolve_column_names(item, columns)? };
         Ok(self.build_create_item(QualifiedName { schema, item: name }, ItemKind::Index(index), if_not_exists))
-    }
-
-    fn bind_alter_item(
-        &mut self,
-        item_type: ItemType,
-        name: &ObjectName,
-        actions: &[AlterAction],
-    ) -> SqlResult<Changes> {
-        let item = self.resolve_typed_item(name, item_type)?;
-        self.check_item_ownership(item)?;
-        let mut changes = Changes::default();
-        for action in actions {
-            changes.append(match action {
-                AlterAction::SetRetainHistory(retain_history_ms) => {
-                    CatalogOp::SetRetainHistory { id: item.id, retain_history_ms: *retain_history_ms }.into()
-                }
-                AlterAction::SetPartitionCount(partition_count) => {
-                    CatalogOp::SetPartitionCount { id: item.id, partition_count: *partition_count }.into()
-                }
-                AlterAction::AddColumn { column, if_not_exists: true }
-                    if item.list_visible_columns().any(|(_, existing)| existing.name == column.name) =>
-                {
-                    Changes::new_skipped(format_args!(
-                        "column \"{}\" of relation \"{name}\" already exists",
-                        column.name
-                    ))
-                }
-                AlterAction::AddColumn { column, .. } => self.bind_add_column(item, column)?.into(),
-            });
-        }
-        Ok(changes)
     }
 
     fn bind_drop_items(

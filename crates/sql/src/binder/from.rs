@@ -1,8 +1,9 @@
 //! `FROM` clauses: relations, derived tables, table functions and joins.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
-use tidemark_catalog::{Item, ItemKind, Privilege, RowOrder, View};
+use tidemark_catalog::{Item, ItemKind, Privilege, RowOrder, View, ViewInput};
 use tidemark_expr::{JoinKind, RelationExpr, ScalarExpr, is_table_function};
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
@@ -77,11 +78,12 @@ impl Binder<'_> {
         }
         match self.resolve_relation_name(name)? {
             Relation::Item(item) => {
-                let is_view_input = self.catalog.find_input(name).is_some_and(|input| input.is_read);
+                let input = self.catalog.find_input(name);
+                let is_view_input = input.is_some_and(|input| input.is_read);
                 if !(self.stored.is_existing_view && is_view_input) {
                     self.catalog.check_item_privilege(item, Privilege::Select)?;
                 }
-                self.bind_item(item, alias)
+                self.bind_item(item, input, alias)
             }
             Relation::System(relation) => {
                 let name = ObjectName { schema: Some(relation.schema.to_owned()), name: name.name.clone() };
@@ -93,10 +95,17 @@ impl Binder<'_> {
     }
 
     /// Returns a read of `item`. The node has all stored columns, and the scope has the visible ones.
-    pub(super) fn bind_item(&mut self, item: &Item, alias: Option<&Alias>) -> SqlResult<(Node, Scope)> {
+    /// Inside a stored definition, they have the names of `input`.
+    pub(super) fn bind_item(
+        &mut self,
+        item: &Item,
+        input: Option<&ViewInput>,
+        alias: Option<&Alias>,
+    ) -> SqlResult<(Node, Scope)> {
         self.dependencies.insert(item.id);
+        let item = &*if self.catalog.is_ddl { item.without_changed_constraints() } else { Cow::Borrowed(item) };
         let key = item.get_key_columns();
-        let (node, mut columns) = match &item.kind {
+        let (node, columns) = match &item.kind {
             ItemKind::Index(_) => {
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is an index", item.name.item)));
             }
@@ -115,11 +124,8 @@ impl Binder<'_> {
         };
         self.stored.record_item_use(item, &columns);
         let primary_key = item.as_table().map(|_| key.iter().map(|index| columns[*index].id).collect());
-        if let Some(hidden_key) = item.as_table().and_then(|table| table.hidden_key) {
-            columns.remove(hidden_key);
-        }
-        let name = ObjectName::from(&item.name);
-        Ok((node, self.build_input_scope(ScopeRelation { name, columns, primary_key }, alias)?))
+        let name = ObjectName::from(input.map_or(&item.name, |input| &input.name));
+        Ok((node, self.build_item_scope(item, input, ScopeRelation { name, columns, primary_key }, alias)?))
     }
 
     fn bind_derived_table(

@@ -24,7 +24,7 @@ pub(crate) fn add_literal_offsets(catalog: &Catalog, item: &Item, table: &Table)
     }
     for check in &mut rewritten.checks {
         rewrite_literals(catalog, &mut check.predicate, |binder, syntax| {
-            binder.bind_check_predicate(syntax, ObjectName::from(&item.name), &table.columns, table.hidden_key)
+            binder.bind_check_predicate(syntax, ObjectName::from(&item.name), table)
         });
     }
     rewritten

@@ -4,12 +4,15 @@
 //! on the statement, the catalog, the [`BindContext`] and the parameter hints, so it can be cached.
 
 mod aggregate;
+mod alter;
+mod alter_table;
 mod catalog_function;
 mod catalog_reader;
 mod collation;
 mod comparison;
 mod copy;
 mod ddl;
+mod dependents;
 mod expression;
 mod from;
 mod function;

@@ -107,6 +107,7 @@ impl<'a> Binder<'a> {
     pub(super) fn check_item_owner(&self, item: &Item) -> SqlResult<()> {
         // Earlier releases stored the creator of an index as its owner.
         let owner = self.find_index_owner(&item.kind).unwrap_or(&item.owner);
+        self.catalog.record_condition(CatalogCondition::ItemOwner { id: item.id, owner: item.owner.clone() });
         let (user, owner) = (self.context.user.name.clone(), owner.to_owned());
         if self.catalog.check_condition(CatalogCondition::Ownership { user, owner }).is_err() {
             return Err(build_permission_error(format!(

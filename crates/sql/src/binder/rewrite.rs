@@ -54,7 +54,9 @@ impl Binder<'_> {
             return Err(SqlError::unsupported("a whole-row reference to the nullable side of an outer join"));
         }
         let build_field = |index| Expr::RowField { relation: name.clone(), index };
-        let members = relation.columns.iter().enumerate().flat_map(|(index, column)| {
+        let fields =
+            relation.columns.iter().enumerate().filter(|(_, column)| !self.stored.dropped_columns.contains(&column.id));
+        let members = fields.clone().flat_map(|(index, column)| {
             // The row of a table or a view has the field names of its type, whatever the alias calls its columns.
             let field_name = self.catalog_names.get(&(name.name.clone(), column.id)).unwrap_or(&column.name);
             [Expr::String(field_name.clone()), build_field(index)]
@@ -65,7 +67,7 @@ impl Binder<'_> {
         if call.is_distinct {
             let build_item =
                 |index| OrderItem { expression: build_field(index), descending: false, nulls_first: false };
-            rewritten.order_by.extend((0..relation.columns.len()).map(build_item));
+            rewritten.order_by.extend(fields.map(|(index, _)| build_item(index)));
         }
         Ok(Some(rewritten))
     }

@@ -58,7 +58,7 @@ impl Binder<'_> {
         self.count_copies(roles.len() * members.len())?;
         let pairs = roles.iter().flat_map(|role| members.iter().map(move |member| (role.clone(), member.clone())));
         let operations = pairs.map(|(role, member)| CatalogOp::SetMembership { role, member, is_granted }).collect();
-        Ok(Changes { operations, notices: Vec::new() })
+        Ok(Changes { operations, ..Changes::default() })
     }
 
     pub(super) fn bind_grant(

@@ -340,7 +340,7 @@ impl Binder<'_> {
 
     /// Returns the columns of `*` or `relation.*`.
     pub(super) fn expand_wildcard(&mut self, relation: Option<&ObjectName>) -> SqlResult<Vec<ScopeColumn>> {
-        match relation {
+        let columns: Vec<ScopeColumn> = match relation {
             Some(name) => {
                 let columns = self.resolve_relation(name)?.columns.iter();
                 Ok(columns.filter(|column| !self.stored.is_added_column(column.id)).cloned().collect())
@@ -349,6 +349,9 @@ impl Binder<'_> {
                 Err(super::build_syntax_error("SELECT * with no tables specified is not valid"))
             }
             None => Ok(self.get_frame().scope.columns.clone()),
-        }
+        }?;
+        self.stored.uses_dropped_column |=
+            columns.iter().any(|column| self.stored.dropped_columns.contains(&column.id));
+        Ok(columns)
     }
 }

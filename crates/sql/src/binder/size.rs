@@ -28,20 +28,30 @@ pub(crate) fn check_plan_size(plan: &RelationExpr) -> SqlResult<()> {
 
 /// Fails if `operations`, whose statement is `text`, add too much to the catalog. Constants count as folded.
 pub(super) fn check_definition_size(operations: &[CatalogOp], text: &str) -> SqlResult<()> {
+    let count_table_nodes = |table: &tidemark_catalog::Table| {
+        let checks = table.checks.iter().map(|check| &check.predicate);
+        count_nodes(table.defaults.iter().flatten().chain(checks).map(|stored| &stored.expression))
+    };
     let count_stored_nodes = |operation: &CatalogOp| match operation {
-        CatalogOp::CreateItem { kind, .. } | CatalogOp::ReplaceView { kind, .. } => match &**kind {
-            ItemKind::Table(table) => {
-                let checks = table.checks.iter().map(|check| &check.predicate);
-                count_nodes(table.defaults.iter().flatten().chain(checks).map(|stored| &stored.expression))
-            }
+        CatalogOp::CreateItem { kind, .. }
+        | CatalogOp::ReplaceView { kind, .. }
+        | CatalogOp::ReplaceDefinition { kind, .. } => match &**kind {
+            ItemKind::Table(table) => count_table_nodes(table),
             ItemKind::MaterializedView(view) => count_plan_nodes(&view.plan),
             ItemKind::View(view) => count_plan_nodes(&view.plan),
             ItemKind::Index(_) => 0,
         },
+        CatalogOp::AlterTable { table, .. } => count_table_nodes(table),
         CatalogOp::AddColumn { default, .. } => count_nodes(default.iter().map(|stored| &stored.expression)),
         _ => 0,
     };
-    let node_count: usize = operations.iter().map(count_stored_nodes).sum();
+    // The dependents that a statement plans again are separate definitions.
+    let (replacements, others): (Vec<_>, Vec<_>) =
+        operations.iter().partition(|operation| matches!(operation, CatalogOp::ReplaceDefinition { .. }));
+    let node_count = replacements
+        .into_iter()
+        .map(count_stored_nodes)
+        .fold(others.into_iter().map(count_stored_nodes).sum(), usize::max);
     if node_count * NODE_BYTES + text.len() > MAX_DEFINITION_BYTES {
         return Err(build_limit_error(SqlState::PROGRAM_LIMIT_EXCEEDED, MAX_DEFINITION_BYTES, "bytes of definition"));
     }

@@ -41,6 +41,12 @@ pub(super) struct StoredState {
     pub derived_name_columns: BTreeMap<CollectionId, Vec<usize>>,
     /// The columns that were added to an input after the creation of the view, with that input.
     added_columns: BTreeMap<ColumnId, QualifiedName>,
+    /// The columns that were dropped from an input after the creation of the view.
+    pub dropped_columns: BTreeSet<ColumnId>,
+    /// Whether the text has named one of those, or included it in `*`.
+    pub uses_dropped_column: bool,
+    /// The view whose columns get the types that its query has now.
+    pub retyped_view: Option<CollectionId>,
     /// The inputs whose added columns a whole-row reference has read.
     pub widened_inputs: BTreeSet<QualifiedName>,
     /// The columns that are newer than their table, each with that table and its index there.
@@ -85,6 +91,7 @@ impl StoredState {
 impl Binder<'_> {
     /// Records that an expression reads the column `id`.
     pub(super) fn record_column_use(&mut self, id: ColumnId) {
+        self.stored.uses_dropped_column |= self.stored.dropped_columns.contains(&id);
         self.stored.widened_inputs.extend(self.stored.added_columns.get(&id).cloned());
         if let Some(&(table, index)) = self.stored.later_columns.get(&id) {
             self.catalog.get_read_set().record_column(table, index);
@@ -123,7 +130,9 @@ impl Binder<'_> {
         nested.stored.literal_zone = Some(environment.time_zone);
         nested.stored.views = std::mem::take(&mut self.stored.views);
         nested.stored.derived_name_columns = std::mem::take(&mut self.stored.derived_name_columns);
+        nested.stored.retyped_view = self.stored.retyped_view;
         let result = action(&mut nested);
+        self.stored.uses_dropped_column |= nested.stored.uses_dropped_column;
         self.stored.derived_name_columns = nested.stored.derived_name_columns;
         self.has_parameters |= nested.has_parameters;
         self.reads_search_path |= nested.reads_search_path;
@@ -132,6 +141,34 @@ impl Binder<'_> {
         self.stored.views = nested.stored.views;
         self.stored.widened_inputs.extend(nested.stored.widened_inputs);
         result
+    }
+
+    /// Returns the scope of `relation`, which has all stored columns of `item` under their present names.
+    pub(super) fn build_item_scope(
+        &mut self,
+        item: &Item,
+        input: Option<&ViewInput>,
+        mut relation: ScopeRelation,
+        alias: Option<&Alias>,
+    ) -> SqlResult<Scope> {
+        let qualifier = alias.map_or(&relation.name.name, |alias| &alias.name);
+        for (index, mut column) in std::mem::take(&mut relation.columns).into_iter().enumerate() {
+            let known_name = input.map(|input| input.find_column_name(item, index));
+            if item.as_table().is_some_and(|table| !table.is_visible(index)) {
+                // A dropped column stays in an older text's scope, so that no alias shifts and no name finds another one.
+                if known_name.flatten().is_none() {
+                    continue;
+                }
+                self.stored.dropped_columns.insert(column.id);
+            }
+            let is_shadowed = || input.is_some_and(|input| input.columns.contains(&column.name));
+            let name = known_name.and_then(|name| name.cloned().or_else(|| is_shadowed().then(String::new)));
+            if let Some(name) = name.filter(|name| *name != column.name) {
+                self.catalog_names.insert((qualifier.clone(), column.id), std::mem::replace(&mut column.name, name));
+            }
+            relation.columns.push(column);
+        }
+        self.build_input_scope(relation, alias)
     }
 
     /// Returns the scope of an item or a system `relation`. Unqualified names cannot refer to its added columns.
@@ -151,8 +188,9 @@ impl Binder<'_> {
     /// Like [`Scope::new`], and records the names that a whole-row reference keeps.
     fn alias_input(&mut self, relation: ScopeRelation, alias: Option<&Alias>) -> SqlResult<Scope> {
         if let Some(Alias { name, columns }) = alias {
-            let renamed = relation.columns.iter().take(columns.len());
-            self.catalog_names.extend(renamed.map(|column| ((name.clone(), column.id), column.name.clone())));
+            for column in relation.columns.iter().take(columns.len()) {
+                self.catalog_names.entry((name.clone(), column.id)).or_insert_with(|| column.name.clone());
+            }
         }
         Scope::new(relation, alias)
     }
@@ -170,11 +208,12 @@ impl Binder<'_> {
             if let Some(missing) = columns.iter().find(|column| !current_columns.contains(column)) {
                 return Err(build_undefined_column_error(missing));
             }
-            let is_read = match relation {
-                Relation::Item(item) => self.stored.read_items.contains(&item.id),
-                Relation::System(_) => true,
-            };
-            inputs.push(ViewInput { name: build_qualified_name(relation), columns, is_read });
+            let mut input = ViewInput { name: build_qualified_name(relation), columns, is_read: true, item: None };
+            if let Relation::Item(item) = relation {
+                input.is_read = self.stored.read_items.contains(&item.id);
+                input.identify_item(item);
+            }
+            inputs.push(input);
         }
         inputs.sort_by_cached_key(|input| {
             let unqualified = self.catalog.find_relation(&ObjectName { schema: None, name: input.name.item.clone() });
@@ -279,7 +318,9 @@ impl Binder<'_> {
                 )));
             }
             // The result type of a function can have been corrected since the view was created.
-            bound.node = binder.convert_columns(bound.node, &mut bound.columns, &types)?;
+            if binder.stored.retyped_view != Some(item.id) {
+                bound.node = binder.convert_columns(bound.node, &mut bound.columns, &types)?;
+            }
             let is_derived_name = |index: &usize| binder.derived_names.contains_column(bound.columns[*index].id);
             binder.stored.derived_name_columns.insert(item.id, (0..types.len()).filter(is_derived_name).collect());
             binder.finish_view(bound, item.is_collection())
@@ -296,7 +337,7 @@ impl Binder<'_> {
         }
         for check in &mut rebound.checks {
             self.rebind_expression(&mut check.predicate, |binder, syntax| {
-                binder.bind_check_predicate(syntax, ObjectName::from(&item.name), &table.columns, table.hidden_key)
+                binder.bind_check_predicate(syntax, ObjectName::from(&item.name), table)
             })?;
         }
         Ok(rebound)

@@ -1,17 +1,20 @@
-//! `CREATE TABLE` and `ADD COLUMN`.
+//! `CREATE TABLE` and `CREATE TABLE AS`.
 
 use tidemark_catalog::{
-    CatalogOp, Check, Item, ItemKind, Privilege, StoredExpr, Table, check_column_count, check_partition_count,
+    Check, ItemKind, Privilege, StoredExpr, Table, ViewEnvironment, check_column_count, check_partition_count,
+    format_name,
 };
 use tidemark_expr::ScalarExpr;
 use tidemark_repr::{Column, Row, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::Binder;
-use super::catalog_reader::CatalogReader;
 use super::ddl::{Changes, generate_name};
-use super::scope::{Clause, Frame, Scope, ScopeRelation};
+use super::scope::{Clause, Frame, Scope, ScopeRelation, rename_columns};
+use super::statement::to_result_columns;
 use super::write::to_positional;
-use crate::ast::{ColumnDefinition, Constraint, CreateTable, Expr, ObjectName, SourceExpr};
+use crate::ast::{Alias, ColumnDefinition, Constraint, CreateTable, CreateTableAs, Expr, ObjectName, SourceExpr};
+use crate::definition::format_query;
+use crate::plan::DdlStep;
 
 /// The name of the key column of a table without a primary key. SQL cannot refer to the column.
 const HIDDEN_KEY_NAME: &str = "tidemark_row_id";
@@ -37,7 +40,7 @@ pub(super) fn check_columns(columns: &[Column]) -> SqlResult<()> {
     Ok(())
 }
 
-fn to_column(definition: &ColumnDefinition) -> Column {
+pub(super) fn to_column(definition: &ColumnDefinition) -> Column {
     Column { nullable: !definition.is_not_null, ..Column::new(&definition.name, definition.scalar_type) }
 }
 
@@ -102,8 +105,14 @@ impl Binder<'_> {
         let columns: Vec<_> = definition.columns.iter().map(to_column).collect();
         check_columns(&columns)?;
         let mut table = Table {
-            defaults: definition.columns.iter().map(|column| self.bind_default(column)).collect::<SqlResult<_>>()?,
-            checks: self.bind_checks(definition, &columns)?,
+            defaults: definition
+                .columns
+                .iter()
+                .map(|column| self.bind_default(column.default.as_ref(), &to_column(column)))
+                .collect::<SqlResult<_>>()?,
+            checks: Vec::new(),
+            dropped_columns: Default::default(),
+            formerly_nullable_columns: Default::default(),
             columns,
             key_columns: Vec::new(),
             hidden_key: None,
@@ -114,6 +123,11 @@ impl Binder<'_> {
             column_timestamps: Vec::new(),
             retain_history_ms: definition.retain_history_ms,
         };
+        for constraint in &definition.constraints {
+            if let Constraint::Check { name, predicate } = constraint {
+                table.checks.push(self.bind_check(&definition.name, &table, name.as_deref(), predicate)?);
+            }
+        }
         set_key(&mut table, definition)?;
         // PostgreSQL looks the new table up by name to create the index of its key.
         if table.hidden_key.is_none() {
@@ -127,11 +141,48 @@ impl Binder<'_> {
         Ok(self.build_create_item(name, ItemKind::Table(table), definition.if_not_exists))
     }
 
-    fn bind_default(&mut self, definition: &ColumnDefinition) -> SqlResult<Option<StoredExpr>> {
-        let Some(SourceExpr { expression, sql }) = &definition.default else { return Ok(None) };
-        let expression = self.bind_stored_expression(expression, |binder, syntax| {
-            binder.bind_default_value(syntax, &to_column(definition))
+    /// The table is created first, and an `INSERT` in the same transaction fills it.
+    pub(super) fn bind_create_table_as(&mut self, definition: &CreateTableAs) -> SqlResult<Changes> {
+        let mut environment = ViewEnvironment { time_zone: self.context.time_zone, inputs: Vec::new() };
+        let (mut columns, inputs) = self.bind_nested(self.context, &environment, |binder| {
+            Ok((binder.bind_typed_query(&definition.query)?.columns, binder.list_view_inputs()?))
         })?;
+        environment.inputs = inputs;
+        rename_columns(
+            &mut columns,
+            &Alias { name: definition.name.name.clone(), columns: definition.columns.clone() },
+        )?;
+        let define_column = |Column { name, scalar_type, .. }| ColumnDefinition {
+            name,
+            scalar_type,
+            is_not_null: false,
+            default: None,
+        };
+        let mut changes = self.bind_create_table(&CreateTable {
+            name: definition.name.clone(),
+            if_not_exists: definition.if_not_exists,
+            columns: to_result_columns(&columns).into_iter().map(define_column).collect(),
+            constraints: Vec::new(),
+            partitioning: None,
+            retain_history_ms: definition.retain_history_ms,
+        })?;
+        if definition.with_data && !changes.operations.is_empty() {
+            let name = format_name(&self.resolve_new_name(&definition.name)?);
+            // The new table can hide an input in the search path.
+            let query = format_query(self.catalog.read_all(), &definition.query_sql, &environment, true);
+            changes.steps.push(DdlStep::Insert(format!("INSERT INTO {name} SELECT * FROM ({query}) AS source")));
+        }
+        Ok(changes)
+    }
+
+    pub(super) fn bind_default(
+        &mut self,
+        default: Option<&SourceExpr>,
+        column: &Column,
+    ) -> SqlResult<Option<StoredExpr>> {
+        let Some(SourceExpr { expression, sql }) = default else { return Ok(None) };
+        let expression =
+            self.bind_stored_expression(expression, |binder, syntax| binder.bind_default_value(syntax, column))?;
         Ok(Some(StoredExpr { expression, sql: sql.clone(), time_zone: Some(self.context.time_zone) }))
     }
 
@@ -139,28 +190,30 @@ impl Binder<'_> {
         self.bind_constant(value, "DEFAULT", |binder, value| binder.assign_value(value, column))
     }
 
-    fn bind_checks(&mut self, definition: &CreateTable, columns: &[Column]) -> SqlResult<Vec<Check>> {
-        let mut checks: Vec<Check> = Vec::new();
-        for constraint in &definition.constraints {
-            let Constraint::Check { name, predicate } = constraint else { continue };
-            let expression = self.bind_stored_expression(&predicate.expression, |binder, syntax| {
-                binder.bind_check_predicate(syntax, definition.name.clone(), columns, None)
-            })?;
-            let stem = match Vec::from_iter(expression.list_columns())[..] {
-                [index] => format!("{}_{}", definition.name.name, columns[index].name),
-                _ => definition.name.name.clone(),
-            };
-            let is_used = |name: &str| checks.iter().any(|check| check.name == name);
-            let name = name.clone().unwrap_or_else(|| generate_name(&stem, "check", is_used));
-            if is_used(&name) {
-                let message = format!("check constraint \"{name}\" already exists");
-                return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
-            }
-            self.count_relation()?;
-            let time_zone = Some(self.context.time_zone);
-            checks.push(Check { name, predicate: StoredExpr { expression, sql: predicate.sql.clone(), time_zone } });
+    /// Binds a further constraint of `table`.
+    pub(super) fn bind_check(
+        &mut self,
+        table_name: &ObjectName,
+        table: &Table,
+        name: Option<&str>,
+        predicate: &SourceExpr,
+    ) -> SqlResult<Check> {
+        let expression = self.bind_stored_expression(&predicate.expression, |binder, syntax| {
+            binder.bind_check_predicate(syntax, table_name.clone(), table)
+        })?;
+        let stem = match Vec::from_iter(expression.list_columns())[..] {
+            [index] => format!("{}_{}", table_name.name, table.columns[index].name),
+            _ => table_name.name.clone(),
+        };
+        let is_used = |name: &str| table.checks.iter().any(|check| check.name == name);
+        let name = name.map_or_else(|| generate_name(&stem, "check", is_used), str::to_owned);
+        if is_used(&name) {
+            let message = format!("check constraint \"{name}\" already exists");
+            return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
         }
-        Ok(checks)
+        self.count_relation()?;
+        let time_zone = Some(self.context.time_zone);
+        Ok(Check { name, predicate: StoredExpr { expression, sql: predicate.sql.clone(), time_zone } })
     }
 
     /// Binds `predicate` over the stored row of the table `name`.
@@ -168,56 +221,14 @@ impl Binder<'_> {
         &mut self,
         predicate: &Expr,
         name: ObjectName,
-        columns: &[Column],
-        hidden_key: Option<usize>,
+        table: &Table,
     ) -> SqlResult<ScalarExpr> {
         let first = self.columns.len();
-        let mut columns = self.allocate_scope_columns(columns);
-        if let Some(hidden_key) = hidden_key {
-            columns.remove(hidden_key);
-        }
+        let mut columns = self.allocate_scope_columns(&table.columns);
+        columns.retain(|column| table.is_visible(column.id - first));
         let scope = Scope::new(ScopeRelation { name, columns, primary_key: None }, None)?;
         let frame = Frame::new(scope, Clause::new_scalar("check constraints"));
         let (condition, _) = self.bind_in_frame(frame, |binder| binder.bind_condition(predicate, "CHECK"))?;
         Ok(to_positional(condition, first))
-    }
-
-    pub(super) fn bind_add_column(&mut self, table: &Item, definition: &ColumnDefinition) -> SqlResult<CatalogOp> {
-        let (column, default) = (to_column(definition), self.bind_default(definition)?);
-        check_columns(std::slice::from_ref(&column))?;
-        let existing_value =
-            match default.as_ref().map_or_else(ScalarExpr::new_null, |default| default.expression.clone()) {
-                ScalarExpr::Literal(row) => row,
-                ScalarExpr::Error(error) => return Err(error),
-                _ => return Err(SqlError::unsupported("ADD COLUMN with a DEFAULT that is not a constant")),
-            };
-        if !column.nullable && existing_value.get_datum(0).is_null() {
-            return Err(SqlError::unsupported("ADD COLUMN with NOT NULL and without a DEFAULT"));
-        }
-        let operation = CatalogOp::AddColumn { table: table.id, column, default, existing_value };
-        self.check_materialized_views_unchanged(table, &operation)?;
-        Ok(operation)
-    }
-
-    /// Fails if `operation`, which adds a column to `table`, would change the result of a materialized view's query.
-    /// A dataflow never changes, so the view would no longer equal its query.
-    fn check_materialized_views_unchanged(&self, table: &Item, operation: &CatalogOp) -> SqlResult<()> {
-        let mut catalog = self.catalog.read_all().clone();
-        catalog.apply(operation, table.created_at)?;
-        let mut binder = Binder::new(CatalogReader::new(&catalog, self.context), self.context, "");
-        for item in catalog.list_items() {
-            let reads_table =
-                item.as_materialized_view().is_some_and(|view| view.plan.list_collections().contains(&table.id));
-            if !reads_table {
-                continue;
-            }
-            binder.rebind_view_query(item)?;
-            if binder.stored.widened_inputs.contains(&table.name) {
-                let construct = format!("ADD COLUMN on a table whose whole rows materialized view {} reads", item.name);
-                let hint = "Drop the view first, or list the columns in it, as with jsonb_build_object.";
-                return Err(SqlError::unsupported(construct).with_hint(hint));
-            }
-        }
-        Ok(())
     }
 }

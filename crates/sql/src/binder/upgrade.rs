@@ -28,7 +28,7 @@ use crate::logical::gate::gate_maintained_subqueries;
 pub fn list_upgrade_operations(catalog: &Catalog, has_other_results: bool) -> Vec<CatalogOp> {
     let catalog = &catalog.without_incomplete_restore();
     let (mut upgraded, mut operations) = (catalog.clone(), Vec::new());
-    for item in catalog.list_items() {
+    for item in catalog.list_items_in_dependency_order() {
         let Some(stored) = item.as_materialized_view() else { continue };
         // Without the columns that were added since, a plan that needs no correction equals the stored one.
         let replan =
@@ -94,7 +94,7 @@ fn rebind_in_matching_zone(
     rebind_in_zone(select_unambiguous(zones, bind_plan, "time zone")?.unwrap_or(environment.time_zone))
 }
 
-fn rebind_definition(
+pub(super) fn rebind_definition(
     catalog: &Catalog,
     item: &Item,
     stored: &MaterializedView,
@@ -164,7 +164,8 @@ fn build_failing_definition(item: &Item, stored: &MaterializedView, cause: &SqlE
 fn mark_read_inputs(catalog: &Catalog, view: &mut MaterializedView) {
     let collections = view.plan.list_collections();
     for input in view.environment.iter_mut().flat_map(|environment| &mut environment.inputs) {
-        let item = catalog.find_item(&input.name.schema, &input.name.item);
+        let item = catalog.find_input_item(input);
+        item.inspect(|item| input.identify_item(item));
         input.is_read |= item.is_some_and(|item| collections.contains(&item.id));
     }
 }

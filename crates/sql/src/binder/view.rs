@@ -8,6 +8,7 @@ use tidemark_repr::{ClusterId, CollectionId, SqlError, SqlResult, SqlState};
 
 use super::Binder;
 use super::ddl::Changes;
+use super::dependents::{check_compatible_columns, keep_key};
 use super::order::convert_to_positions;
 use super::query::{BoundQuery, find_key_indexes};
 use super::scope::{list_ids, rename_columns};
@@ -31,7 +32,9 @@ impl Binder<'_> {
         check_columns(&view.columns)?;
         let query_sql = definition.query_sql.clone();
         let new_view = definition.or_replace.then(|| view.clone());
-        let kind = if definition.is_materialized {
+        let replaced = definition.or_replace.then(|| self.catalog.find_item(&name.schema, &name.item)).flatten();
+        let current_cluster = replaced.and_then(|item| item.as_materialized_view()).map(|view| view.cluster);
+        let mut kind = if definition.is_materialized {
             ItemKind::MaterializedView(MaterializedView {
                 columns: view.columns,
                 key_columns: view.key_columns,
@@ -39,9 +42,11 @@ impl Binder<'_> {
                 plan: view.plan,
                 query_sql,
                 environment: view.environment,
-                cluster: self.select_cluster(definition.cluster.as_deref())?,
+                cluster: self.select_cluster(definition.cluster.as_deref(), current_cluster)?,
                 retain_history_ms: options.retain_history_ms.unwrap_or(0),
                 partition_count: options.partition_count,
+                column_timestamps: Vec::new(),
+                has_replaced_key: false,
             })
         } else {
             ItemKind::View(View { query_sql, is_security_barrier: options.is_security_barrier, ..view })
@@ -52,11 +57,30 @@ impl Binder<'_> {
             && let Some(existing) = self.find_typed_item(&qualified_name, kind.get_type())?
         {
             self.check_item_owner(existing)?;
+            self.catalog.record_condition(existing.build_revision_condition());
+            let compatibility = check_compatible_columns(existing, &new_view.columns);
             if self.has_same_declaration(existing, &kind)
                 && self.has_same_meaning(existing, definition, &context, new_view)?
             {
                 // An unchanged view keeps its history, its subscribers and its dependents.
                 return Ok(Changes { operations: list_option_changes(existing, options), ..changes });
+            }
+            // A view that no other one reads may also get other columns. It is then a new relation.
+            if compatibility.is_ok()
+                || self.catalog.read_all().list_dependents(existing.id).any(|item| item.as_index().is_none())
+            {
+                compatibility?;
+                self.check_independent_of_search_path(definition)?;
+                keep_key(existing, &mut kind);
+                let mut operations = list_option_changes(existing, options);
+                operations.push(CatalogOp::ReplaceDefinition {
+                    id: existing.id,
+                    create_sql: self.statement_text.to_owned(),
+                    dependencies: self.dependencies.clone(),
+                    kind: Box::new(kind),
+                });
+                self.append_dependent_changes(existing.id, &mut operations)?;
+                return Ok(Changes { operations, ..changes });
             }
             if !definition.is_materialized {
                 return Ok(Changes::from(CatalogOp::ReplaceView {
@@ -71,10 +95,17 @@ impl Binder<'_> {
         }
         changes.append(self.build_create_item(name, kind, definition.if_not_exists && !definition.or_replace));
         // Earlier releases have created such views, whose statements can be repeated if they change nothing.
-        if definition.is_materialized && self.reads_search_path && !changes.operations.is_empty() {
-            return Err(SqlError::unsupported("a value that depends on search_path in a materialized view"));
+        if !changes.operations.is_empty() {
+            self.check_independent_of_search_path(definition)?;
         }
         Ok(changes)
+    }
+
+    fn check_independent_of_search_path(&self, definition: &CreateView) -> SqlResult<()> {
+        if definition.is_materialized && self.reads_search_path {
+            return Err(SqlError::unsupported("a value that depends on search_path in a materialized view"));
+        }
+        Ok(())
     }
 
     /// Binds the query of `definition`, and returns the view with its dependencies.
@@ -130,10 +161,8 @@ impl Binder<'_> {
         else {
             return Ok(false);
         };
-        // Repeating its statement repairs a view of format 1 whose meaning is ambiguous.
-        if matches!(existing.kind, ItemKind::View(View { environment: None, .. }))
-            && Binder::new(self.catalog.create_nested(context, &[]), context, "").rebind_view_query(existing).is_err()
-        {
+        // Repeating its statement records the environment of a view of format 1.
+        if matches!(existing.kind, ItemKind::View(View { environment: None, .. })) {
             return Ok(false);
         }
         if *stored_plan == new.plan {
@@ -178,9 +207,10 @@ impl Binder<'_> {
         })
     }
 
-    fn select_cluster(&self, name: Option<&str>) -> SqlResult<ClusterId> {
+    fn select_cluster(&self, name: Option<&str>, current: Option<ClusterId>) -> SqlResult<ClusterId> {
         match name.or(self.context.cluster.as_deref()) {
             Some(name) => Ok(self.resolve_cluster(name)?.id),
+            None if let Some(current) = current => Ok(current),
             None => self.catalog.read_all().get_default_cluster().map(|cluster| cluster.id).ok_or_else(|| {
                 SqlError::new(SqlState::UNDEFINED_OBJECT, "no cluster exists")
                     .with_hint("Create one with CREATE CLUSTER.")

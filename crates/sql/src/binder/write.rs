@@ -269,9 +269,10 @@ impl Binder<'_> {
             return Ok(OnConflict::DoNothing);
         }
         let (first, table) = (self.columns.len(), destination.table);
-        let (_, mut scope) = self.bind_item(destination.item, alias)?;
+        let (_, mut scope) = self.bind_item(destination.item, None, alias)?;
         scope.append(
-            self.bind_item(destination.item, Some(&Alias { name: "excluded".to_owned(), columns: Vec::new() }))?.1,
+            self.bind_item(destination.item, None, Some(&Alias { name: "excluded".to_owned(), columns: Vec::new() }))?
+                .1,
         )?;
         let ((new_row, filter), _) =
             self.bind_in_frame(Frame::new(scope, Clause::new_scalar("ON CONFLICT")), |binder| {
@@ -303,7 +304,7 @@ impl Binder<'_> {
         assignments: &[Assignment],
     ) -> SqlResult<(Node, Vec<ColumnId>)> {
         let first = self.columns.len();
-        let target = self.bind_item(destination.item, alias)?;
+        let target = self.bind_item(destination.item, None, alias)?;
         let mut ids = target.0.list_columns();
         let (node, scope) = self.bind_cross_joins(target, from)?;
         let (mut node, _) = self.bind_in_frame(Frame::new(scope, Clause::new("UPDATE")), |binder| {
@@ -342,7 +343,7 @@ impl Binder<'_> {
             return Err(SqlError::unsupported("RETURNING the columns of FROM or USING"));
         }
         let first = self.columns.len();
-        let (_, scope) = self.bind_item(destination.item, alias)?;
+        let (_, scope) = self.bind_item(destination.item, None, alias)?;
         let ((values, columns), _): ((_, Vec<_>), _) =
             self.bind_in_frame(Frame::new(scope, Clause::new_scalar("RETURNING")), |binder| {
                 let targets = binder.expand_targets(&write.returning)?.into_iter().map(|target| {

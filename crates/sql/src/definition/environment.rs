@@ -37,7 +37,7 @@ fn recover_environment(catalog: &Catalog, view: &Item, text: &str, plan: &Relati
         let arity = arities.get(&item.id).copied().unwrap_or(usize::MAX);
         let columns = item.list_visible_columns().filter(|(index, _)| *index < arity);
         let columns = columns.map(|(_, column)| column.name.clone()).collect();
-        ViewInput { name: item.name.clone(), columns, is_read: read_ids.contains(&item.id) }
+        ViewInput { name: item.name.clone(), columns, is_read: read_ids.contains(&item.id), item: None }
     });
     let system_relations = FORMAT_1_SYSTEM_COLUMNS.lines().filter_map(|line| {
         let (name, columns) = line.split_once(' ').filter(|(name, _)| system_names.contains(name))?;
@@ -47,6 +47,7 @@ fn recover_environment(catalog: &Catalog, view: &Item, text: &str, plan: &Relati
             name: QualifiedName { schema: schema.to_owned(), item: item.to_owned() },
             columns,
             is_read: true,
+            item: None,
         })
     });
     let referenced = ReferencedNames::scan(text);

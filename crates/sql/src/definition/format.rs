@@ -7,6 +7,7 @@ use tidemark_catalog::{
 use tidemark_expr::quote_identifier;
 
 use super::environment::{find_view_source, has_local_time};
+use super::{format_query, rename_input};
 use crate::ast::ObjectName;
 use crate::binder::add_literal_offsets;
 use crate::parser::ReferencedNames;
@@ -15,9 +16,23 @@ use crate::parser::ReferencedNames;
 pub(crate) fn format_definition(catalog: &Catalog, item: &Item) -> String {
     if let Some(table) = item.as_table() {
         let rewritten = add_literal_offsets(catalog, item, table);
-        return if rewritten == *table { item.create_sql.clone() } else { format_create_table(item, &rewritten) };
+        return if rewritten == *table && item.renamed_at == 0 {
+            item.create_sql.clone()
+        } else {
+            format_create_table(item, &rewritten)
+        };
     }
-    let Some((query_sql, environment)) = find_view_source(catalog, item) else { return item.create_sql.clone() };
+    if let Some((index, on)) = item.as_index().and_then(|index| Some((index, catalog.get_item(index.on)?)))
+        && [item.renamed_at, on.renamed_at, on.revision.defined_at].iter().any(|time| *time >= item.created_at.max(1))
+    {
+        let columns = on.format_columns(index.columns.iter().copied());
+        return format!("CREATE INDEX {} ON {} ({columns})", quote_identifier(&item.name.item), format_name(&on.name));
+    }
+    let Some((stored_sql, stored)) = find_view_source(catalog, item) else { return item.create_sql.clone() };
+    let query_sql = &format_query(catalog, stored_sql, &stored, false);
+    let inputs = stored.inputs.iter().map(|input| rename_input(catalog, input)).collect();
+    let environment = ViewEnvironment { time_zone: stored.time_zone, inputs };
+    let is_original = item.renamed_at == 0 && query_sql == stored_sql && !item.create_sql.is_empty();
     let options = format_options(list_view_options(catalog, item, query_sql, &environment));
     let name = format!("{} ({})", format_name(&item.name), item.format_columns(0..item.get_columns().len()));
     let name = name.trim_end_matches(" ()");
@@ -26,7 +41,7 @@ pub(crate) fn format_definition(catalog: &Catalog, item: &Item) -> String {
             let cluster = quote_identifier(catalog.get_cluster(view.cluster).map_or("", |cluster| &cluster.name));
             format!("CREATE MATERIALIZED VIEW {name} IN CLUSTER {cluster}{options} AS {query_sql}")
         }
-        None if options.is_empty() => item.create_sql.clone(),
+        None if options.is_empty() && is_original => item.create_sql.clone(),
         None => format!("CREATE VIEW {name}{options} AS {query_sql}"),
     }
 }

@@ -53,6 +53,7 @@ pub fn optimize(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
 /// A leakproof `Barrier` remains between a temporal filter and the expressions that can be slow. Otherwise they would be
 /// evaluated for rows that are not visible yet, and delay the progress of the view or the subscription.
 pub fn optimize_dataflow(plan: RelationExpr, catalog: &Catalog) -> RelationExpr {
+    let catalog = &catalog.without_changed_constraints(plan.list_collections());
     run_passes(plan, catalog, true, |pushdown, plan| {
         pushdown.keeps_temporal_barriers = true;
         pushdown.push_predicates(plan, Vec::new())

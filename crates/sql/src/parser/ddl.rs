@@ -1,4 +1,4 @@
-//! `CREATE`, `ALTER`, `DROP`, `GRANT` and `REVOKE`.
+//! `CREATE`, `DROP`, `GRANT` and `REVOKE`.
 
 use tidemark_catalog::{ItemType, Privilege, RoleOptions};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
@@ -13,6 +13,15 @@ impl Parser<'_> {
             "create" => self.parse_create(),
             "alter" => self.parse_alter(),
             "drop" => self.parse_drop(),
+            "refresh" => {
+                self.expect_all(&["materialized", "view"])?;
+                self.accept("concurrently");
+                let name = self.parse_object_name()?;
+                if !self.parse_with_data()? {
+                    return Err(SqlError::unsupported("REFRESH MATERIALIZED VIEW ... WITH NO DATA"));
+                }
+                Ok(Ddl::Refresh(name))
+            }
             keyword => self.parse_grant(keyword == "grant"),
         }
     }
@@ -27,7 +36,7 @@ impl Parser<'_> {
         TYPES.iter().find(|(phrase, _)| self.accept_all(phrase)).map(|(_, item_type)| *item_type)
     }
 
-    fn parse_object_type(&mut self, context: &str) -> SqlResult<ObjectType> {
+    pub(super) fn parse_object_type(&mut self, context: &str) -> SqlResult<ObjectType> {
         match self.parse_item_type() {
             Some(item_type) => Ok(ObjectType::Item(item_type)),
             None if self.accept("schema") => Ok(ObjectType::Schema),
@@ -78,7 +87,7 @@ impl Parser<'_> {
     }
 
     /// Parses `(REPLICATION FACTOR [=] n)`.
-    fn parse_cluster_options(&mut self) -> SqlResult<u32> {
+    pub(super) fn parse_cluster_options(&mut self) -> SqlResult<u32> {
         self.expect("(")?;
         if !self.accept_all(&["replication", "factor"]) {
             return Err(self.build_unsupported_error("the cluster option"));
@@ -92,7 +101,7 @@ impl Parser<'_> {
     }
 
     /// Parses `(RETAIN HISTORY [=] FOR 'duration')`.
-    fn parse_retain_history(&mut self) -> SqlResult<u64> {
+    pub(super) fn parse_retain_history(&mut self) -> SqlResult<u64> {
         self.parse_parenthesized(Self::parse_retain_history_option)
     }
 
@@ -105,7 +114,7 @@ impl Parser<'_> {
         self.parse_duration_ms()
     }
 
-    fn parse_role_options(&mut self, options: &mut RoleOptions) -> SqlResult<()> {
+    pub(super) fn parse_role_options(&mut self, options: &mut RoleOptions) -> SqlResult<()> {
         self.accept("with");
         while !self.is_at_statement_end() && self.peek() != "in" {
             match self.advance() {
@@ -149,9 +158,15 @@ impl Parser<'_> {
 
     fn parse_create_table(&mut self, if_not_exists: bool) -> SqlResult<Ddl> {
         let name = self.parse_object_name()?;
-        if self.peek() == "as" {
-            let hint = "Use CREATE TABLE and then INSERT ... SELECT, or CREATE MATERIALIZED VIEW.";
-            return Err(self.build_unsupported_error("CREATE TABLE ...").with_hint(hint));
+        let has_column_names = self.peek() == "(" && matches!(self.peek_at(2), "," | ")");
+        if has_column_names || matches!(self.peek(), "as" | "with") {
+            let columns = self.parse_optional_columns()?;
+            let retain_history_ms = self.parse_after(&["with"], Self::parse_retain_history)?.unwrap_or(0);
+            self.expect("as")?;
+            let (query, query_sql) = self.parse_with_text(Self::parse_query)?;
+            let (query_sql, with_data) = (query_sql.to_owned(), self.parse_with_data()?);
+            let table = CreateTableAs { name, if_not_exists, columns, retain_history_ms, query, query_sql, with_data };
+            return Ok(Ddl::CreateTableAs(table));
         }
         self.refuse_keywords("CREATE TABLE ...", &["of", "partition"])?;
         let (mut columns, mut constraints) = (Vec::new(), Vec::new());
@@ -177,6 +192,12 @@ impl Parser<'_> {
         Ok(Ddl::CreateTable(CreateTable { name, if_not_exists, columns, constraints, partitioning, retain_history_ms }))
     }
 
+    /// Parses `[WITH [NO] DATA]`, and returns false for `NO`.
+    pub(super) fn parse_with_data(&mut self) -> SqlResult<bool> {
+        let parse_rest = |parser: &mut Self| Ok((!parser.accept("no"), parser.expect("data")?).0);
+        Ok(self.parse_after(&["with"], parse_rest)?.unwrap_or(true))
+    }
+
     fn parse_partitioning(&mut self) -> SqlResult<(Vec<String>, u32)> {
         if !self.accept("hash") {
             return Err(self.build_unsupported_error("PARTITION BY"));
@@ -186,13 +207,13 @@ impl Parser<'_> {
         Ok((columns, self.parse_integer()?))
     }
 
-    fn parse_source_expression(&mut self, precedence: Precedence) -> SqlResult<SourceExpr> {
+    pub(super) fn parse_source_expression(&mut self, precedence: Precedence) -> SqlResult<SourceExpr> {
         let (expression, sql) = self.parse_with_text(|parser| parser.parse_operand(precedence))?;
         Ok(SourceExpr { expression, sql: sql.to_owned() })
     }
 
     /// Parses a column, and appends its `PRIMARY KEY` and `CHECK` constraints to `constraints`.
-    fn parse_column_definition(&mut self, constraints: &mut Vec<Constraint>) -> SqlResult<ColumnDefinition> {
+    pub(super) fn parse_column_definition(&mut self, constraints: &mut Vec<Constraint>) -> SqlResult<ColumnDefinition> {
         let (name, scalar_type) = (self.parse_identifier()?, self.parse_type()?);
         let mut column = ColumnDefinition { name, scalar_type, is_not_null: false, default: None };
         while self.peek_kind() == TokenKind::Word {
@@ -214,7 +235,7 @@ impl Parser<'_> {
     }
 
     /// Parses a constraint of `column`, or of the table for `None`.
-    fn parse_constraint(&mut self, name: Option<String>, column: Option<&str>) -> SqlResult<Constraint> {
+    pub(super) fn parse_constraint(&mut self, name: Option<String>, column: Option<&str>) -> SqlResult<Constraint> {
         self.refuse_keywords(
             "the constraint",
             &["unique", "references", "foreign", "exclude", "generated", "deferrable"],
@@ -229,61 +250,6 @@ impl Parser<'_> {
             None => self.parse_parenthesized_list(Self::parse_identifier)?,
         };
         Ok(Constraint::PrimaryKey { name, columns })
-    }
-
-    fn parse_alter(&mut self) -> SqlResult<Ddl> {
-        match self.parse_object_type("ALTER")? {
-            ObjectType::Item(item_type) => {
-                let if_exists = self.accept_all(&["if", "exists"]);
-                self.accept("only");
-                let name = self.parse_object_name()?;
-                let actions = self.parse_list(|parser| parser.parse_alter_action(item_type))?;
-                Ok(Ddl::AlterItem { item_type, name, if_exists, actions })
-            }
-            ObjectType::Cluster => {
-                let name = self.parse_identifier()?;
-                if !self.accept("set") {
-                    return Err(self.build_unsupported_error("ALTER CLUSTER ..."));
-                }
-                Ok(Ddl::AlterCluster { name, replication_factor: self.parse_cluster_options()? })
-            }
-            ObjectType::Role => {
-                let (name, mut options) = (self.parse_identifier()?, RoleOptions::default());
-                self.parse_role_options(&mut options)?;
-                Ok(Ddl::AlterRole { name, options })
-            }
-            ObjectType::Schema => Err(SqlError::unsupported("ALTER SCHEMA")),
-        }
-    }
-
-    fn parse_alter_action(&mut self, item_type: ItemType) -> SqlResult<AlterAction> {
-        if item_type == ItemType::MaterializedView && self.peek_at(2) == "partitions" {
-            if self.accept_all(&["reset", "(", "partitions", ")"]) {
-                return Ok(AlterAction::SetPartitionCount(None));
-            }
-            self.expect("set")?;
-            return Ok(AlterAction::SetPartitionCount(Some(self.parse_parenthesized(Self::parse_partitions_option)?)));
-        }
-        if matches!(item_type, ItemType::Table | ItemType::MaterializedView) {
-            if self.accept_all(&["reset", "(", "retain", "history", ")"]) {
-                return Ok(AlterAction::SetRetainHistory(0));
-            }
-            if self.peek_at(1) == "(" && self.accept("set") {
-                return self.parse_retain_history().map(AlterAction::SetRetainHistory);
-            }
-        }
-        if item_type != ItemType::Table || !self.accept("add") {
-            return Err(self.build_unsupported_error(&format!("ALTER {} ...", item_type.to_string().to_uppercase())));
-        }
-        self.refuse_keywords("ALTER TABLE ... ADD", &["constraint", "primary", "unique", "check", "foreign"])?;
-        self.accept("column");
-        let if_not_exists = self.accept_all(&["if", "not", "exists"]);
-        let mut constraints = Vec::new();
-        let column = self.parse_column_definition(&mut constraints)?;
-        if !constraints.is_empty() {
-            return Err(SqlError::unsupported("ADD COLUMN with PRIMARY KEY or CHECK"));
-        }
-        Ok(AlterAction::AddColumn { column, if_not_exists })
     }
 
     fn parse_drop(&mut self) -> SqlResult<Ddl> {

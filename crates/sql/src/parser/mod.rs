@@ -3,6 +3,7 @@
 //! The parser never backtracks over a subtree, so it takes linear time. It bounds the height of the tree that it
 //! builds, left-deep chains included, so that no later recursion over the tree can overflow the stack.
 
+mod alter;
 pub(crate) mod collation;
 mod ddl;
 mod expression;
@@ -12,6 +13,7 @@ mod lexer;
 mod primary;
 mod query;
 mod referenced_names;
+mod references;
 mod session;
 mod statement;
 mod types;
@@ -20,6 +22,7 @@ mod write;
 
 use lexer::{Token, TokenKind, Tokens};
 pub(crate) use referenced_names::{ReferencedNames, list_string_literals};
+pub(crate) use references::{Reference, rewrite_references};
 use tidemark_catalog::DATABASE_NAME;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
@@ -92,6 +95,7 @@ fn parse_completely<T>(text: &str, rule: impl FnOnce(&mut Parser<'_>) -> SqlResu
         is_stored: false,
         has_legacy_keys: false,
         reference_counts: Default::default(),
+        references: None,
     };
     let result = rule(&mut parser)?;
     match parser.peek_kind() {
@@ -121,6 +125,8 @@ struct Parser<'a> {
     has_legacy_keys: bool,
     /// For the name of each `WITH` query so far, how often it has been used as a relation since.
     reference_counts: std::collections::BTreeMap<String, usize>,
+    /// Present only for [`rewrite_references`].
+    references: Option<references::References>,
 }
 
 impl<'a> Parser<'a> {

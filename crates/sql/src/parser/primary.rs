@@ -3,6 +3,7 @@
 use tidemark_expr::{FrameBound, WindowFrame};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
+use super::Reference;
 use super::expression::Precedence;
 use super::{Parser, TokenKind, build_object_name, keywords};
 use crate::ast::{Expr, FunctionCall, WindowSpec};
@@ -99,12 +100,14 @@ impl Parser<'_> {
 
     /// Parses a column reference, `relation.*` or a function call.
     fn parse_name(&mut self) -> SqlResult<Expr> {
-        let mut qualifiers = Vec::new();
+        let (first_index, mut qualifiers) = (self.index, Vec::new());
         let mut name = self.parse_label()?;
         while self.accept(".") {
             qualifiers.push(name);
             if self.accept("*") {
-                return Ok(Expr::Wildcard(Some(build_object_name(qualifiers)?)));
+                let relation = Some(build_object_name(qualifiers)?);
+                self.record_reference(first_index, || Reference::Column(relation.clone(), None));
+                return Ok(Expr::Wildcard(relation));
             }
             name = self.parse_label()?;
         }
@@ -112,6 +115,7 @@ impl Parser<'_> {
             return self.parse_call(qualifiers.last().map(String::as_str), name).map(Expr::Function);
         }
         let relation = if qualifiers.is_empty() { None } else { Some(build_object_name(qualifiers)?) };
+        self.record_reference(first_index, || Reference::Column(relation.clone(), Some(name.clone())));
         Ok(Expr::Column { relation, name })
     }
 

@@ -2,6 +2,7 @@
 
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
+use super::Reference;
 use super::expression::Precedence;
 use super::{Parser, TokenKind};
 use crate::ast::*;
@@ -74,6 +75,7 @@ impl Parser<'_> {
                 .with_hint("Read-write transactions are serializable without locks."));
         }
         self.toggle_reference_counting(&mut query.with);
+        self.remove_common_table_references(&query.with);
         merge_nested_query(&mut query);
         Ok(query)
     }
@@ -91,10 +93,11 @@ impl Parser<'_> {
             return Ok(With::default());
         }
         self.refuse_keywords("WITH", &["mutually"])?;
-        Ok(With { is_recursive: self.accept("recursive"), tables: self.parse_list(Self::parse_common_table)? })
+        let is_recursive = self.accept("recursive");
+        Ok(With { is_recursive, tables: self.parse_list(|parser| parser.parse_common_table(is_recursive))? })
     }
 
-    fn parse_common_table(&mut self) -> SqlResult<CommonTable> {
+    fn parse_common_table(&mut self, is_recursive: bool) -> SqlResult<CommonTable> {
         let alias = Alias { name: self.parse_identifier()?, columns: self.parse_optional_columns()? };
         self.expect("as")?;
         let is_materialized = self.accept("materialized");
@@ -104,7 +107,14 @@ impl Parser<'_> {
         if matches!(self.peek_at(1), "insert" | "update" | "delete") {
             return Err(SqlError::unsupported("a data-modifying statement in WITH"));
         }
+        let start_scope = |parser: &mut Self| parser.record_reference(0, || Reference::CommonTable(alias.name.clone()));
+        if is_recursive {
+            start_scope(self);
+        }
         let query = *self.parse_subquery()?;
+        if !is_recursive {
+            start_scope(self);
+        }
         self.refuse_keywords("WITH ...", &["search", "cycle"])?;
         // `toggle_reference_counting` replaces this count with its increase.
         let reference_count = *self.reference_counts.entry(alias.name.clone()).or_default();
@@ -205,7 +215,8 @@ impl Parser<'_> {
             self.parse_list(|parser| parser.parse_parenthesized_list(Self::parse_column_expression))
                 .map(QueryBody::Values)
         } else if self.accept("table") {
-            let name = self.parse_object_name()?;
+            let (first_index, name) = (self.index - 1, self.parse_object_name()?);
+            self.record_reference(first_index, || Reference::Scan(name.clone()));
             self.count_reference(&name);
             Ok(Query::new_scan(name, Vec::new()).body)
         } else {
@@ -353,6 +364,7 @@ impl Parser<'_> {
         if self.is_at(&["rows", "from"]) {
             return Err(SqlError::unsupported("ROWS FROM"));
         }
+        let first_index = self.index;
         self.accept("only");
         let name = self.parse_object_name()?;
         if self.peek() == "(" {
@@ -363,6 +375,7 @@ impl Parser<'_> {
         let alias = self.parse_alias()?;
         self.refuse_keywords("", &["tablesample"])?;
         self.count_reference(&name);
+        self.record_reference(first_index, || Reference::Relation(name.clone(), alias.clone()));
         Ok(TableRef::Named { name, alias })
     }
 }

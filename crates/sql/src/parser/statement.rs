@@ -24,7 +24,6 @@ const UNSUPPORTED_STATEMENTS: &[&str] = &[
     "merge",
     "notify",
     "reassign",
-    "refresh",
     "reindex",
     "security",
     "vacuum",
@@ -51,7 +50,7 @@ impl Parser<'_> {
             "select" | "values" | "table" | "with" | "(" | "insert" | "update" | "delete" => {
                 return self.parse_query_or_write();
             }
-            "create" | "alter" | "drop" | "grant" | "revoke" => {
+            "create" | "alter" | "drop" | "grant" | "revoke" | "refresh" => {
                 return self.parse_ddl().map(|ddl| StatementKind::Ddl(Box::new(ddl)));
             }
             "copy" => Self::parse_copy,

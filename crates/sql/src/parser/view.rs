@@ -77,6 +77,6 @@ impl Parser<'_> {
         };
         let is_empty = self.accept_all(&["(", ")"]);
         let columns = if is_empty { Vec::new() } else { self.parse_parenthesized_list(Self::parse_identifier)? };
-        Ok(ViewInput { name: QualifiedName { schema, item: name.name }, columns, is_read: true })
+        Ok(ViewInput { name: QualifiedName { schema, item: name.name }, columns, is_read: true, item: None })
     }
 }

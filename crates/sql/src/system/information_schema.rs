@@ -46,7 +46,8 @@ pub(super) const DEFINITIONS: &[Definition] = &[
                 if list_privileges(catalog, rows.user, &item.owner, &item.grants).is_empty() {
                     continue;
                 }
-                let definition = format_view_definition(item).filter(|_| catalog.has_ownership(rows.user, &item.owner));
+                let definition =
+                    format_view_definition(catalog, item).filter(|_| catalog.has_ownership(rows.user, &item.owner));
                 push_row!(rows, {
                     table_catalog: DATABASE_NAME, table_schema: &item.name.schema, table_name: &item.name.item,
                     view_definition: definition.as_ref(),

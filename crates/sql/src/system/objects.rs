@@ -1,17 +1,17 @@
 //! The relations of the `tidemark` schema that derive from the catalog.
 
-use tidemark_catalog::{Catalog, Item, ItemKind, MaterializedView, View};
+use tidemark_catalog::{Catalog, Item};
 
 use super::relations::{list_constraints, list_indexes};
 use super::{Definition, Rows, define_relation, get_item_oid, push_row};
-use crate::definition::format_definition;
+use crate::definition::{format_definition, format_query};
 use crate::parser::keywords::{FUNCTION_ONLY_WORDS, RESERVED_WORDS};
 
 pub(super) const DEFINITIONS: &[Definition] = &[
     define_relation(
         "tidemark.objects",
         "oid oid, id int8, schema text, name text, type text, owner text, cluster text, partition_count int4, \
-         retain_history_ms int8, created_at int8, create_sql text",
+         retain_history_ms int8, created_at int8, create_sql text, replaced_at int8",
         build_objects,
     ),
     define_relation("tidemark.dependencies", "id int8, dependency_id int8", |catalog, rows| {
@@ -49,23 +49,24 @@ fn build_objects(catalog: &Catalog, rows: &mut Rows<'_>) {
             partition_count: item.is_collection().then(|| item.get_partition_count()),
             retain_history_ms: item.is_collection().then(|| item.get_retain_history_ms()),
             created_at: item.created_at,
+            replaced_at: Some(item.revision.defined_at).filter(|time| *time > 0 && item.as_table().is_none()),
             create_sql: &format_definition(catalog, item),
         });
     }
 }
 
 /// Returns the query of a view or a materialized view, as `pg_get_viewdef` formats it.
-pub(super) fn format_view_definition(item: &Item) -> Option<String> {
-    match &item.kind {
-        ItemKind::View(View { query_sql, .. }) | ItemKind::MaterializedView(MaterializedView { query_sql, .. }) => {
-            Some(format!(" {query_sql};"))
-        }
-        _ => None,
-    }
+pub(super) fn format_view_definition(catalog: &Catalog, item: &Item) -> Option<String> {
+    let (text, _, environment) = item.get_view_parts()?;
+    Some(format!(
+        " {};",
+        environment.map_or(text.to_owned(), |environment| format_query(catalog, text, environment, false))
+    ))
 }
 
 fn build_definitions(catalog: &Catalog, rows: &mut Rows<'_>) {
-    let views = catalog.list_items().filter_map(|item| Some((get_item_oid(item), format_view_definition(item)?)));
+    let views =
+        catalog.list_items().filter_map(|item| Some((get_item_oid(item), format_view_definition(catalog, item)?)));
     let indexes = list_indexes(catalog).map(|index| (index.oid, index.format_definition()));
     let constraints = list_constraints(catalog).into_iter().map(|constraint| (constraint.oid, constraint.definition));
     for (oid, definition) in views.chain(indexes).chain(constraints) {

@@ -117,7 +117,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "schemaname name, viewname name, viewowner name, definition text",
         |catalog, rows| {
             for item in catalog.list_items().filter(|item| matches!(item.kind, ItemKind::View(_))) {
-                let definition = format_view_definition(item);
+                let definition = format_view_definition(catalog, item);
                 push_row!(rows, { schemaname: &item.name.schema, viewname: &item.name.item, viewowner: &item.owner, definition: definition.as_ref() });
             }
         },
@@ -127,7 +127,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "schemaname name, matviewname name, matviewowner name, ispopulated bool, definition text",
         |catalog, rows| {
             for item in catalog.list_items().filter(|item| item.as_materialized_view().is_some()) {
-                let definition = format_view_definition(item);
+                let definition = format_view_definition(catalog, item);
                 push_row!(rows, {
                     schemaname: &item.name.schema, matviewname: &item.name.item, matviewowner: &item.owner, ispopulated: true,
                     definition: definition.as_ref(),

@@ -101,9 +101,9 @@ fn the_limit_of_the_history_leaves_live_relations_readable() {
 #[test]
 fn the_history_keeps_no_former_password() {
     let mut session = Session::new();
-    session.execute("CREATE ROLE clerk PASSWORD 'former'; ALTER ROLE clerk PASSWORD 'present'").unwrap();
+    session.execute("CREATE ROLE clerk PASSWORD 'obsolete'; ALTER ROLE clerk PASSWORD 'present'").unwrap();
     let contents = format!("{:?}", session.catalog);
-    assert!(contents.contains("present") && !contents.contains("former"));
+    assert!(contents.contains("present") && !contents.contains("obsolete"));
 }
 
 #[test]

@@ -99,7 +99,7 @@ impl Restorer<'_> {
         let control = self.control;
         control.execute_ddl(vec![start]).await.context("cannot create the schemas and roles")?;
         let (tables, others): (Vec<_>, _) =
-            self.source.list_items().map(Arc::as_ref).partition(|item| item.as_table().is_some());
+            self.source.list_items_in_dependency_order().map(Arc::as_ref).partition(|item| item.as_table().is_some());
         // An archive of the load would take space for times that are never readable.
         let unretained_tables = Vec::from_iter(tables.iter().copied().map(copy_without_retention));
         self.add_items(unretained_tables.iter().collect()).await.context("cannot create the tables")?;

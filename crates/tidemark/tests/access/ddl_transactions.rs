@@ -113,7 +113,7 @@ async fn a_block_fails_if_concurrent_ddl_changes_its_effect() {
         ("INSERT INTO archive SELECT to_jsonb(docks) FROM docks", add_column, "40001"),
         ("ALTER TABLE docks ADD pallets int; UPDATE docks SET pallets = 1", add_column, "40001"),
         (create_view, add_column, "40001"),
-        (add_column, create_view, "0A000"),
+        (add_column, create_view, "40001"),
         ("CREATE TABLE IF NOT EXISTS t (id int); INSERT INTO t VALUES (1)", "CREATE TABLE t (note text)", "40001"),
         ("CREATE TABLE t (id int)", "CREATE TABLE t (note text)", "42P07"),
         ("CREATE INDEX ON docks (id)", "DROP TABLE docks; CREATE TABLE docks (id int)", "40001"),

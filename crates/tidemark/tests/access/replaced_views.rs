@@ -5,9 +5,9 @@ use tokio_postgres::Client;
 use crate::common::{TestCluster, query_integer, query_rows};
 
 /// Returns the creation time of the view `v` after `sql`.
-async fn run_and_get_creation_time(client: &Client, sql: &str) -> i64 {
+async fn run_and_get_definition_time(client: &Client, sql: &str) -> i64 {
     query_rows(client, sql).await;
-    query_integer(client, "SELECT created_at FROM tidemark.objects WHERE name = 'v'").await
+    query_integer(client, "SELECT coalesce(replaced_at, created_at) FROM tidemark.objects WHERE name = 'v'").await
 }
 
 #[tokio::test]
@@ -37,9 +37,9 @@ async fn a_repeated_definition_replaces_a_view_only_if_its_meaning_has_changed()
         ] {
             let definition = format!("CREATE OR REPLACE {kind} v AS {query}");
             query_rows(&client, "SET TimeZone = 'UTC'; CREATE TABLE trips (id int, at timestamptz)").await;
-            let created_at = run_and_get_creation_time(&client, &definition).await;
+            let created_at = run_and_get_definition_time(&client, &definition).await;
             query_rows(&client, change).await;
-            assert_eq!(run_and_get_creation_time(&client, &definition).await == created_at, is_kept, "{definition}");
+            assert_eq!(run_and_get_definition_time(&client, &definition).await == created_at, is_kept, "{definition}");
             query_rows(&client, "DROP TABLE trips CASCADE").await;
         }
     }
@@ -51,12 +51,12 @@ async fn other_options_alter_a_materialized_view_in_place() {
     let client = cluster.connect(0).await;
     let define = |options| format!("CREATE OR REPLACE MATERIALIZED VIEW v {options} AS SELECT count(*) FROM trips");
     query_rows(&client, "CREATE TABLE trips (id int)").await;
-    let created_at = run_and_get_creation_time(&client, &define("")).await;
+    let created_at = run_and_get_definition_time(&client, &define("")).await;
     query_rows(&client, "ALTER MATERIALIZED VIEW v SET (RETAIN HISTORY FOR '1s')").await;
     for (options, retention_ms) in
         [("", 1000), ("WITH (RETAIN HISTORY FOR '2s')", 2000), ("WITH (RETAIN HISTORY FOR '0s')", 0)]
     {
-        assert_eq!(run_and_get_creation_time(&client, &define(options)).await, created_at);
+        assert_eq!(run_and_get_definition_time(&client, &define(options)).await, created_at);
         let sql = "SELECT retain_history_ms FROM tidemark.objects WHERE name = 'v'";
         assert_eq!(query_integer(&client, sql).await, retention_ms);
     }
@@ -93,8 +93,8 @@ async fn another_zone_replaces_only_the_materialized_views_whose_rows_depend_on_
         ("SELECT (array_agg(at ORDER BY id))[1] FROM trips", true),
     ] {
         let define = |zone| format!("SET TimeZone = '{zone}'; CREATE OR REPLACE MATERIALIZED VIEW v AS {query}");
-        let created_at = run_and_get_creation_time(&client, &define("Europe/Paris")).await;
-        let later_created_at = run_and_get_creation_time(&client, &define("America/Denver")).await;
+        let created_at = run_and_get_definition_time(&client, &define("Europe/Paris")).await;
+        let later_created_at = run_and_get_definition_time(&client, &define("America/Denver")).await;
         assert_eq!(later_created_at == created_at, is_kept, "{query}");
     }
 }

@@ -3,7 +3,7 @@
 use tidemark_conformance::ScratchPostgres;
 
 use crate::access::{assert_same_results, connect_to};
-use crate::common::{TestCluster, query_error, query_rows};
+use crate::common::{TestCluster, query_rows};
 
 const SCANS: &str = "CREATE TABLE scans (id int PRIMARY KEY, at timestamptz);
     INSERT INTO scans VALUES (1, '2024-09-30 20:00Z'), (2, '2024-10-01 02:00Z'), (4, '2024-10-15 12:00Z')";
@@ -84,14 +84,13 @@ async fn a_view_keeps_its_relations_in_another_search_path() {
 }
 
 #[tokio::test]
-async fn a_column_is_not_added_below_a_materialized_view_of_whole_rows() {
+async fn an_added_column_reaches_a_materialized_view_of_whole_rows() {
     let cluster = TestCluster::start_small();
     let client = cluster.connect(0).await;
     let views = "CREATE VIEW documents AS SELECT to_jsonb(scans) FROM scans; CREATE MATERIALIZED VIEW stored AS TABLE documents";
     query_rows(&client, &format!("{SCANS}; {views}")).await;
-    let (state, message) = query_error(&client, "ALTER TABLE scans ADD dock int").await;
-    assert!(state == "0A000" && message.contains("public.stored"), "{state}: {message}");
-    query_rows(&client, "DROP MATERIALIZED VIEW stored; ALTER TABLE scans ADD dock int").await;
+    query_rows(&client, "ALTER TABLE scans ADD dock int DEFAULT 7").await;
+    assert_eq!(query_rows(&client, "SELECT DISTINCT to_jsonb ->> 'dock' FROM stored").await, ["7"]);
 }
 
 #[tokio::test]

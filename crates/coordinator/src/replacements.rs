@@ -1,0 +1,69 @@
+//! The generations of views whose definitions are staged or replaced.
+//!
+//! # Invariant
+//!
+//! After every cut, the current generation of a view has its current definition. So the cut that commits a replacement also
+//! switches: to the staged generation of that transaction, or else to a new one, for which reads then wait.
+
+use std::collections::BTreeSet;
+
+use tidemark_catalog::metadata::{Layout, LayoutChange, Metadata, MetadataChange};
+use tidemark_catalog::{CatalogOp, StagingOp};
+use tidemark_repr::{CollectionId, PartitionId};
+
+use crate::generations::{Review, needs_one_output};
+use crate::placement::WorkerHealth;
+
+pub(crate) fn build_staging_change(operation: StagingOp) -> MetadataChange {
+    MetadataChange::Catalog(vec![CatalogOp::Staging(operation)])
+}
+
+/// Returns the switches that this cut's DDL requires, and removes the staged and former definitions that nobody needs.
+pub(crate) fn settle_replacements(review: &Review<impl WorkerHealth>) -> Vec<MetadataChange> {
+    let (metadata, catalog) = (review.metadata, &review.metadata.catalog);
+    let (mut changes, mut last_generation) = (Vec::new(), metadata.last_generation);
+    for (&view, layout) in metadata.layouts.iter() {
+        let layout_changes = list_layout_changes(metadata, view, layout, &mut last_generation);
+        changes.extend(layout_changes.into_iter().map(|change| MetadataChange::ChangeLayout(view, change)));
+    }
+    let ended = catalog.list_staged_views().filter(|staged| {
+        let number = catalog.get_item(staged.item.id).map(|item| item.revision.definition_number);
+        staged.expires_at < metadata.timestamp || number >= Some(staged.item.revision.definition_number)
+    });
+    let tokens = BTreeSet::from_iter(ended.map(|staged| staged.token));
+    changes.extend(tokens.into_iter().map(|token| build_staging_change(StagingOp::End { token })));
+    for (id, end) in catalog.list_definition_ends() {
+        let oldest_start = metadata.layouts.get(&id).and_then(|layout| layout.list_generations()[0].valid_from);
+        let since = review.compaction.get_partition_since(PartitionId::new(id, 0));
+        if oldest_start >= Some(end) && since.min(review.compaction.find_oldest_global_hold()) >= end {
+            changes.push(build_staging_change(StagingOp::CompactDefinitions { id, since: end }));
+        }
+    }
+    changes
+}
+
+fn list_layout_changes(
+    metadata: &Metadata,
+    view: CollectionId,
+    layout: &Layout,
+    last_generation: &mut u32,
+) -> Vec<LayoutChange> {
+    let catalog = &metadata.catalog;
+    let Some(item) = catalog.get_item(view) else { return Vec::new() };
+    let token = layout.get_pending().and_then(|pending| pending.staging_token);
+    let staged = catalog.get_staged_view(view).filter(|staged| Some(staged.token) == token);
+    if layout.get_current().valid_from >= Some(item.revision.defined_at) {
+        // The generation that starts an archive goes first.
+        let is_cancelled = token.is_some() && (staged.is_none() || needs_one_output(item, layout.get_current()));
+        return Vec::from_iter(is_cancelled.then_some(LayoutChange::Cancel));
+    }
+    metrics::counter!("tidemark_view_replacements_total").increment(1);
+    let definitions = staged.filter(|staged| staged.is_committed).and_then(|staged| staged.item.as_materialized_view());
+    if definitions.zip(item.as_materialized_view()).is_some_and(|(staged, current)| staged.has_same_dataflow(current))
+        && layout.get_pending().is_some_and(|pending| !needs_one_output(item, pending))
+    {
+        return vec![LayoutChange::Switch];
+    }
+    *last_generation += 1;
+    vec![LayoutChange::Add { generation: *last_generation, range_count: 1, plan: None }, LayoutChange::Switch]
+}

@@ -1,0 +1,83 @@
+//! The positions of the relation and column names in a stored text, from which it is rewritten after a rename.
+
+use std::ops::Range;
+
+use tidemark_repr::SqlResult;
+
+use super::{Parser, TokenKind, parse_object_name, parse_stored};
+use crate::ast::{Alias, ObjectName, With};
+
+/// What a part of a text names.
+pub(crate) enum Reference {
+    /// An entry of `FROM`, with its alias.
+    Relation(ObjectName, Option<Alias>),
+    /// `TABLE name`.
+    Scan(ObjectName),
+    /// A string that is cast to `regclass`.
+    Literal(ObjectName),
+    /// A column with its qualifier. `*` has no name.
+    Column(Option<ObjectName>, Option<String>),
+    /// The start of the scope of a `WITH` query. None remains in a result.
+    CommonTable(String),
+}
+
+/// Byte ranges that do not overlap, with what they name.
+pub(crate) type References = Vec<(Range<usize>, Reference)>;
+
+/// Returns the stored query or expression `text` with the references for which `rewrite` returns another text.
+pub(crate) fn rewrite_references(
+    text: &str,
+    is_query: bool,
+    mut rewrite: impl FnMut(&Reference) -> Option<String>,
+) -> SqlResult<String> {
+    let mut references = parse_stored(text, |parser| {
+        parser.references = Some(parser.list_regclass_literals());
+        if is_query { parser.parse_query().map(drop) } else { parser.parse_expression().map(drop) }?;
+        Ok(parser.references.take().unwrap_or_default())
+    })?;
+    references.sort_by_key(|(range, _)| range.start);
+    let (mut rewritten, mut offset) = (String::new(), 0);
+    for (range, reference) in references {
+        if let Some(replacement) = rewrite(&reference).filter(|_| offset <= range.start) {
+            rewritten.extend([&text[offset..range.start], &replacement]);
+            offset = range.end;
+        }
+    }
+    Ok(rewritten + &text[offset..])
+}
+
+impl Parser<'_> {
+    fn list_regclass_literals(&self) -> References {
+        let is_cast = |index| matches!(self.peek_at(index + 1), "::" | "as") && self.peek_at(index + 2) == "regclass";
+        let tokens = self.tokens.iter().enumerate();
+        let literals = tokens.filter(|(index, token)| token.kind == TokenKind::String && is_cast(*index));
+        Vec::from_iter(literals.filter_map(|(_, token)| {
+            let name = parse_object_name(&self.strings[token.value as usize]).ok()?;
+            Some((token.start as usize..token.end as usize, Reference::Literal(name)))
+        }))
+    }
+
+    /// Records what the tokens from `first_index` on name, if references are collected.
+    pub(super) fn record_reference(&mut self, first_index: usize, build_reference: impl FnOnce() -> Reference) {
+        if let Some(references) = &mut self.references {
+            let range = self.tokens[first_index].start as usize..self.tokens[self.index - 1].end as usize;
+            references.push((range, build_reference()));
+        }
+    }
+
+    /// Removes the references to the queries of `with`, whose scope ends.
+    pub(super) fn remove_common_table_references(&mut self, with: &With) {
+        let Some(references) = &mut self.references else { return };
+        for name in with.tables.iter().map(|table| &table.alias.name) {
+            let is_start =
+                |(_, reference): &(_, _)| matches!(reference, Reference::CommonTable(other) if other == name);
+            let Some(start) = references.iter().rposition(is_start) else { continue };
+            references.remove(start);
+            let is_shadowed = |(_, reference): &mut (_, _)| {
+                matches!(reference, Reference::Relation(other, _) | Reference::Scan(other)
+                    if other.schema.is_none() && other.name == *name)
+            };
+            references.extract_if(start.., is_shadowed).for_each(drop);
+        }
+    }
+}
