@@ -47,3 +47,7 @@ A transaction cannot drop a former input with the replacement: the ingest worker
 - That only the binder uses `NOT NULL`. The optimizer does too, so it would have removed the query that validates `SET NOT NULL`, and a running view would have
   miscounted after `DROP NOT NULL`.
 - That a cluster without workers never hydrates, which the test of cancellation used. It shares all workers.
+- That the stages of a staged generation could choose their own start, as other pending ones do. Its output starts at a fixed time, asked them for an earlier one, and
+  waited 5 s for a replay that waits for hydrations. The simulator found it in 2 of 10 seeds.
+- That a staged generation needs only the serving definition. It replays held history at once, and recorded the times of earlier definitions as lost. The third
+  replacement within the archive's 5 s then left a gap in retained history: 3 of 14 seeds.

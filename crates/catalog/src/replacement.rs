@@ -9,7 +9,7 @@
 //! its commit, a transaction *stages* its new definitions, so that they hydrate while the old ones serve. Staging changes no
 //! object and no catalog version, and a commit without it is correct too: reads then wait for the hydration.
 
-use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, planted};
+use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 
 use crate::history::ObjectVersion;
 use crate::metadata::Generation;
@@ -136,7 +136,7 @@ impl Catalog {
         item.revision.record_definition(changed_at);
         self.write_version(ObjectVersion::Item(id, Some(Arc::new(item))), timestamp);
         let dependents = self.list_transitive_dependents([id]).into_iter().skip(1);
-        let views = dependents.filter(|item| item.as_index().is_none() && !planted::is_active("unrevised-dependents"));
+        let views = dependents.filter(|item| item.as_index().is_none());
         for (id, revision) in Vec::from_iter(views.map(|view| (view.id, view.revision))) {
             let revision = Revision { number: revision.number + 1, changed_at, ..revision };
             self.write_version(ObjectVersion::Revision(id, revision), timestamp);

@@ -9,6 +9,7 @@
 //! | The pipeline starts | Earlier rows come from | The next definition starts |
 //! |---|---|---|
 //! | While the definition is staged | The stream of the serving generation | At once, so the difference is ready at `T` |
+//! | As a replay, while the definition is staged | The same stream | With a snapshot at its start |
 //! | Before a known `T`, as in a rebuild or a replay | A dataflow of the former definition | With a snapshot at `T` |
 
 use std::collections::BTreeMap;
@@ -33,7 +34,7 @@ use crate::view::View;
 /// A definition that precedes the one of a partition's generation.
 pub(crate) struct EarlierDefinition {
     pub item: Arc<Item>,
-    /// Whether it still serves, so that its rows are read instead of computed.
+    /// Whether its rows are read from the serving generations instead of computed.
     pub is_serving: bool,
 }
 
@@ -42,11 +43,11 @@ impl View {
     pub fn find_earlier_definition(&self, metadata: &Metadata, as_of: Timestamp) -> Option<EarlierDefinition> {
         let (partition, catalog) = (self.get_partition_id(), &metadata.catalog);
         let generation = metadata.get_generation(partition).filter(|_| partition.stage == Stage::Output)?;
+        let item = catalog.find_definition_at(self.item.id, as_of)?.1.clone();
         if generation.is_staged() {
-            return Some(EarlierDefinition { item: catalog.get_item(self.item.id)?.clone(), is_serving: true });
+            return Some(EarlierDefinition { item, is_serving: true });
         }
         let is_earlier = as_of < catalog.find_generation_definition(self.item.id, generation)?.1.revision.defined_at;
-        let item = catalog.find_definition_at(self.item.id, as_of)?.1.clone();
         (is_earlier && !planted::is_active("replay-latest-plan"))
             .then_some(EarlierDefinition { item, is_serving: false })
     }
@@ -218,6 +219,11 @@ impl Transition {
         difference.row_bytes + difference.rows.capacity() * size_of::<(Row, Diff)>() + self.shared.progress.borrow().1
     }
 
+    /// Returns whether the staged definition runs beside this one. A replay ends before it takes over.
+    fn runs_staged_definition(&self) -> bool {
+        self.is_serving && self.purpose == Purpose::Maintenance
+    }
+
     fn get_view(&self) -> Arc<View> {
         self.shared.view.upgrade().expect("the owner of a pipeline has its view")
     }
@@ -227,15 +233,16 @@ impl Transition {
         &mut self,
         as_of: Timestamp,
     ) -> &mut futures::future::MaybeDone<Task<Result<Pipeline, StreamError>>> {
-        let (view, shared, purpose, is_serving) = (self.get_view(), self.shared.clone(), self.purpose, self.is_serving);
+        let (view, shared, purpose, is_staged) =
+            (self.get_view(), self.shared.clone(), self.purpose, self.runs_staged_definition());
         self.successor.get_or_insert_with(|| {
             let task_control = TaskControl::new_batched(Priority::Background);
             let own_control = task_control.clone();
             let run: BoxFuture<'static, _> = Box::pin(async move {
                 let pipeline =
-                    Pipeline::open_successor(&view, as_of, purpose, is_serving).map_err(StreamError::Failed)?;
+                    Pipeline::open_successor(&view, as_of, purpose, is_staged).map_err(StreamError::Failed)?;
                 match shared.run_successor(&view, pipeline, own_control).await {
-                    Err(StreamError::Failed(error)) => {
+                    Err(StreamError::Failed(error)) if is_staged => {
                         view.report_staging_outcome(Err(error.clone())).await;
                         Err(StreamError::Failed(error))
                     }
@@ -266,7 +273,7 @@ impl Transition {
     /// Returns the greatest upper that the pipeline may reach, once that exceeds its upper. A staged partition is only as far
     /// as its new definition, so that its reports tell when that has caught up. Cancel safe.
     async fn wait_for_limit(&mut self) -> Result<Timestamp, StreamError> {
-        if !self.is_serving {
+        if !self.runs_staged_definition() {
             return Ok(Timestamp::MAX);
         }
         let (upper, mut progress) = (self.shared.gate.get_upper(), self.shared.progress.subscribe());
@@ -304,7 +311,7 @@ impl Transition {
         match error {
             StreamError::Dropped { .. } if !self.is_serving => self.build_compacted_error(self.shared.gate.get_end()),
             // A view that has stopped serves nobody, so its replacement waits for nothing more.
-            StreamError::Failed(_) if self.is_serving => {
+            StreamError::Failed(_) if self.runs_staged_definition() => {
                 self.get_view().report_staging_outcome(Ok(())).await;
                 error
             }

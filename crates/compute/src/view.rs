@@ -21,7 +21,9 @@ use tidemark_dataplane::HostedPartition;
 use tidemark_protocol::load::PartitionLoad;
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_repr::work::{QUOTA, Work};
-use tidemark_repr::{NodeId, PartitionId, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, WorkingSet, planted};
+use tidemark_repr::{
+    NodeId, PartitionId, SqlError, SqlResult, SqlState, Stage, Timestamp, UpdateBatch, WorkingSet, planted,
+};
 use tidemark_runtime::pool::{self, Priority, TaskControl};
 use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tidemark_timeline::{Backoff, HoldKind, WorkerFrontiers, get_cut_upper};
@@ -121,7 +123,18 @@ impl View {
 
     /// Returns the first time at which the view should be readable.
     pub fn get_required_since(&self) -> Timestamp {
-        self.worker.control.get_compaction().get_partition_since(self.partition).max(self.item.created_at)
+        // Only the output has the times of earlier definitions.
+        let defined_at = match (&self.generation, self.partition.stage) {
+            (Some(generation), Stage::Exchange(_)) if generation.staging_token.is_some() => generation.created_at,
+            (_, Stage::Exchange(_)) => self.item.revision.defined_at,
+            _ => 0,
+        };
+        self.worker
+            .control
+            .get_compaction()
+            .get_partition_since(self.partition)
+            .max(self.item.created_at)
+            .max(defined_at)
     }
 
     /// Returns the time of the snapshot for a build that starts now, at least `min_as_of`.

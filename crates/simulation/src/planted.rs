@@ -46,6 +46,16 @@ const DISABLED_FIXES: &[PlantedBug] = &[
     PlantedBug { name: "unreachable-leader-stays", faults: &[(UnacceptedConnections, Ingest)] },
 ];
 
+/// Each of these removes one rule of replacing a view.
+const REPLACEMENT_BUGS: [PlantedBug; 6] = [
+    PlantedBug { name: "old-plan-after-switch", faults: &[(NoFault, Frontend); 3] },
+    PlantedBug { name: "idle-path-ungated", faults: &[(NoFault, Frontend); 3] },
+    PlantedBug { name: "no-retraction-at-switch", faults: &[(NoFault, Frontend); 2] },
+    PlantedBug { name: "replay-latest-plan", faults: &[(Kill, ReplicatedCompute); 3] },
+    PlantedBug { name: "stale-inlined-view", faults: &[(NoFault, Frontend); 3] },
+    PlantedBug { name: "subscriber-keeps-plan", faults: &[(NoFault, Frontend); 3] },
+];
+
 /// Bugs of flow control. The first two need the small chunks of a simulated cluster.
 const STREAM_BUGS: [PlantedBug; 4] = [
     PlantedBug { name: "lost-last-part", faults: &[(Kill, Ingest)] },
