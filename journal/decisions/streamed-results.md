@@ -37,7 +37,7 @@ any size up to 1 GiB, and should not lose that at 4 MiB. The scan keeps 24 bytes
 | A join with `LIMIT 10` | 2.3 s | 0.29 s |
 | `COPY TO` | 3.7 s | 5.4 s |
 
-The export is slower because partitions are read in turn and each row is hashed. The join's time is that of the attempt to run it whole.
+The export is slower because partitions are read in turn and each row is hashed. The join's time was that of the attempt to run it whole, so a query whose `LIMIT` does not reach its scan now makes that attempt with 64 KiB.
 
 ## What failed
 
@@ -46,5 +46,4 @@ The first version cut the merged rows of an ordered scan into chunks by size. Ro
 ## Next steps
 
 - Sorts, aggregates and `UNION ALL` run whole. So do queries after a write of their transaction, which would need a frozen copy of its writes.
-- A query with a `LIMIT` could start with the limit of a cursor.
 - `INSERT ... SELECT` and `CREATE TABLE AS` could read a `QueryStream`.

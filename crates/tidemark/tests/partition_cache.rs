@@ -289,3 +289,18 @@ async fn a_cache_of_zero_bytes_has_no_copies() {
     assert!(fixture.frontend.fetch_metric(MISS_COUNT).await > 0.0);
     assert_eq!(query_rows(&fixture.reader, LOOKUP_SQL).await, ["1250"]);
 }
+
+#[tokio::test]
+async fn an_idle_copy_sleeps_and_wakes_for_its_next_change() {
+    let fixture = Fixture::start(&[]).await;
+    for total in 1250..1253 {
+        fixture.check_cached_read("dock_load", LOOKUP_SQL, &[&total.to_string()]).await;
+        wait_until(async || match fixture.frontend.fetch_metric("tidemark_cache_idle_partitions").await {
+            1.0 => Ok(()),
+            partition_count => Err(format!("{partition_count} copies sleep")),
+        })
+        .await;
+        fixture.check_cached_read("dock_load", LOOKUP_SQL, &[&total.to_string()]).await;
+        fixture.execute_write("UPDATE scans SET weight = weight + 1 WHERE id = 2").await;
+    }
+}

@@ -86,6 +86,14 @@ async fn scans_and_their_joins_return_every_row_once() {
 }
 
 #[tokio::test]
+async fn a_limit_ends_the_scan_of_a_join() {
+    let (cluster, client) = start_small().await;
+    let sql = "SELECT 'site' || l.dock = d.site FROM loads l JOIN docks d ON d.id = l.dock WHERE l.id < 15000 LIMIT 3";
+    assert_eq!(query_rows(&client, sql).await, ["t"; 3]);
+    assert_eq!(cluster.get_node("frontend-0").fetch_metric("tidemark_paged_scans_total").await, 1.0);
+}
+
+#[tokio::test]
 async fn an_index_gives_a_streamed_result_its_order() {
     let (_cluster, client) = start_small().await;
     let mut ids = Vec::from_iter(0..ROW_COUNT);

@@ -17,6 +17,7 @@ use tidemark_store::Partition;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::idle::{IdleCopy, SharedUppers};
 use super::writer::{CopyWriter, HISTORY_LIMIT_FACTOR};
 use super::{CacheConfig, Entries, Entry, OptionalIndex};
 
@@ -80,6 +81,7 @@ struct Controller {
     cluster: ClusterView,
     config: CacheConfig,
     streams: StreamClient,
+    shared_uppers: SharedUppers,
     selector: CopySelector,
     started_at: Instant,
     copies: BTreeMap<CollectionId, CachedCollection>,
@@ -103,6 +105,7 @@ pub(super) async fn run_controller(
             cluster.clone(),
             StreamOptions { write_delay: WRITE_DELAY, max_message_bytes },
         ),
+        shared_uppers: SharedUppers::default(),
         selector: CopySelector::default(),
         started_at: Instant::now(),
         copies: BTreeMap::new(),
@@ -191,10 +194,14 @@ impl Controller {
         let mut copy = CachedCollection { stores: Vec::new(), indexes: Arc::default(), writers: JoinSet::new() };
         for index in 0..item.get_partition_count() {
             let source = StreamSource { partition: PartitionId::new(collection, index), mfp: None };
-            let stream =
+            let mut stream =
                 self.streams.open_with_snapshot_limit(vec![source], StreamStart::Snapshot { as_of }, limit_bytes);
             let store = Arc::new(Partition::new(item.get_key_columns().to_vec(), as_of));
             store.set_collection(collection);
+            stream.set_idle_reader(Arc::new(IdleCopy {
+                store: store.clone(),
+                shared_uppers: self.shared_uppers.clone(),
+            }));
             let writer =
                 CopyWriter::new(store.clone(), limit_bytes, self.cluster.published.clone(), self.cluster.pace.clone());
             copy.writers.spawn(writer.follow_stream(stream));

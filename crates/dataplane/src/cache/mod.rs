@@ -7,6 +7,7 @@
 //! Nothing waits for a copy and it takes no hold, so it affects cost only.
 
 mod controller;
+mod idle;
 mod writer;
 
 use std::sync::Arc;

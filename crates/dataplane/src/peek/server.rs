@@ -13,6 +13,7 @@ use tidemark_client::{PeekGateway, ResponseBatch};
 use tidemark_protocol::peek::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse, ReadMode, Reduction};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::memory::BlockCacheScope;
 use tidemark_repr::work::{INLINE_QUOTA, charge_work, estimate_row_work, try_within_quota};
 use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_runtime::pool::{self, Priority};
@@ -61,6 +62,7 @@ pub(crate) async fn serve_connection(
         // An error is final, so the next call of `receive` returns it.
         let buffered = std::iter::from_fn(|| receiver.try_receive().ok().flatten());
         batch_writes(|| {
+            let _block_cache = BlockCacheScope::enter();
             let batch = ResponseBatch::new(server.sender.clone());
             std::iter::once(first).chain(buffered).for_each(|request| server.handle_request(request, &batch));
         });
@@ -265,6 +267,21 @@ fn read_without_waiting(replica: &Replica, timestamp: Timestamp, peek: &Peek) ->
     })
 }
 
+/// Returns the stored rows of `peek`, if it is a lookup that needs no scan.
+fn look_up_keys(store: &Partition, timestamp: Timestamp, peek: &Peek, entry_limit: usize) -> Option<RowBatch> {
+    let is_lookup = matches!(peek.selection, Selection::Keys { .. });
+    is_lookup.then(|| store.try_lookup(timestamp, &peek.selection, entry_limit))?.ok()?
+}
+
+/// Returns the answer to `peek` from its stored `rows`, unless its expressions are expensive or fail.
+fn apply_plan(rows: RowBatch, peek: &Peek) -> Option<RowBatch> {
+    let Some(plan) = peek.plan.as_deref() else { return (rows.get_byte_size() <= peek.max_bytes).then_some(rows) };
+    try_within_quota(INLINE_QUOTA, || {
+        let mut evaluator = PlanEvaluator::new(Some(plan.clone()), peek.max_bytes);
+        evaluator.push_rows(&rows).and_then(|()| evaluator.finish()).ok()
+    })?
+}
+
 /// Answers `peek` from `store` on the calling thread, unless that takes more than `entry_limit` index entries
 /// or its expressions are expensive. An error gives `None` too.
 pub(crate) fn read_bounded(
@@ -273,9 +290,10 @@ pub(crate) fn read_bounded(
     peek: &Peek,
     entry_limit: usize,
 ) -> Option<RowBatch> {
-    if let (Selection::Keys { .. }, None) = (&peek.selection, &peek.plan) {
-        let rows = store.try_lookup(timestamp, &peek.selection, entry_limit).ok()??;
-        return (rows.get_byte_size() <= peek.max_bytes).then_some(rows);
+    if let Some(rows) = look_up_keys(store, timestamp, peek, entry_limit) {
+        return apply_plan(rows, peek);
+    } else if matches!((&peek.selection, &peek.plan), (Selection::Keys { .. }, None)) {
+        return None;
     }
     let mut job = ScanJob::new(
         store.scan(timestamp, peek.selection.clone()).ok()?,
@@ -293,12 +311,20 @@ pub(crate) fn read_bounded(
 /// Answers `peek` for an interval that starts at `lower`, if that takes little work.
 fn read_versions(store: &Arc<Partition>, lower: Timestamp, peek: &Peek) -> Option<Versions<RowBatch>> {
     let (mut versions, mut byte_count) = (Versions::new(lower), 0);
+    // A version of a list ends at a change of any key, so the next one often has the same stored rows.
+    let mut previous: Option<(RowBatch, Option<RowBatch>)> = None;
     for _ in 0..MAX_VERSION_COUNT {
         let timestamp = versions.get_upper();
         if timestamp >= store.get_upper() || byte_count >= MAX_VERSION_BYTES {
             break;
         }
-        let rows = read_bounded(store, timestamp, peek, CHUNK_ENTRY_COUNT);
+        let rows = match peek.plan.as_ref().and_then(|_| look_up_keys(store, timestamp, peek, CHUNK_ENTRY_COUNT)) {
+            Some(stored_rows) => {
+                previous.take_if(|(previous_rows, _)| *previous_rows != stored_rows);
+                previous.get_or_insert_with(|| (stored_rows.clone(), apply_plan(stored_rows, peek))).1.clone()
+            }
+            None => read_bounded(store, timestamp, peek, CHUNK_ENTRY_COUNT),
+        };
         let Some(rows) = rows.filter(|rows| rows.get_byte_size() <= MAX_PREFETCHED_BYTES) else { break };
         versions.push_result(rows, store.find_unchanged_upper(timestamp, &peek.selection));
         byte_count = versions.list_results().map(RowBatch::get_byte_size).sum();

@@ -65,13 +65,18 @@ impl Session {
     /// Returns the memory limit of an attempt to run `requests` whole.
     pub(super) fn choose_memory_limit<'a>(
         &self,
-        mut requests: impl Iterator<Item = QueryRequest<'a>>,
+        requests: impl Iterator<Item = QueryRequest<'a>> + Clone,
         scope: ReadScope,
         max_buffered_bytes: usize,
     ) -> usize {
-        let is_streamable =
-            requests.any(|request| self.get_streamability(request.compiled, scope) == Streamability::Cheap);
-        self.frontend.config.max_result_bytes.min(if is_streamable { max_buffered_bytes } else { usize::MAX })
+        let is_single = requests.clone().count() == 1;
+        let limits = requests.map(|request| match self.get_streamability(request.compiled, scope) {
+            Streamability::None | Streamability::Costly => usize::MAX,
+            // The limit applies to every query of a batch.
+            Streamability::EndsEarly if is_single => max_buffered_bytes.min(self.frontend.config.get_page_bytes() / 4),
+            Streamability::Cheap | Streamability::EndsEarly => max_buffered_bytes,
+        });
+        limits.fold(self.frontend.config.max_result_bytes, usize::min)
     }
 
     /// Returns whether a stream follows the `error` of an attempt to run `compiled` whole.

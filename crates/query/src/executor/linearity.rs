@@ -119,6 +119,11 @@ impl StreamPlan {
         })
     }
 
+    /// Returns whether the query has a limit that the workers cannot apply to the scan.
+    pub(crate) fn can_end_early(&self) -> bool {
+        self.program.finishing.limit.is_some() && self.get_scan().limit.is_none()
+    }
+
     pub(super) fn get_scan(&self) -> &Fetch {
         &self.program.rounds[0].fetches[self.scan_index]
     }

@@ -22,6 +22,8 @@ pub enum Streamability {
     Costly,
     /// They can, at about the usual cost.
     Cheap,
+    /// They can, and a `LIMIT` may then end the scan long before a whole execution would.
+    EndsEarly,
 }
 
 impl Transaction {
@@ -32,7 +34,13 @@ impl Transaction {
             Some(_) if self.has_uncommitted_changes() => Streamability::None,
             // The validation of a clock read needs the whole result.
             Some(_) if query.clock_plan.is_some() && self.is_recording() => Streamability::None,
-            Some(plan) if plan.is_cheap && query.gated_plan.is_none() => Streamability::Cheap,
+            Some(plan) if plan.is_cheap && query.gated_plan.is_none() => {
+                if plan.can_end_early() {
+                    Streamability::EndsEarly
+                } else {
+                    Streamability::Cheap
+                }
+            }
             // A stream has no second attempt, so it can raise an error that the gated plan would avoid.
             Some(_) => Streamability::Costly,
         }
