@@ -43,6 +43,8 @@ The export is slower because partitions are read in turn and each row is hashed.
 
 The first version cut the merged rows of an ordered scan into chunks by size. Rows that tied in the index's column then fell into two chunks, and `ORDER BY due, id` had 82 of 20,000 rows out of order. A chunk now ends after its ties.
 
+A prefetch answered only a peek that was equal in all fields. The attempt's smaller memory limit therefore made every batch with a streamable query take a second round trip. The comparison now ignores that limit.
+
 ## Next steps
 
 - Sorts, aggregates and `UNION ALL` run whole. So do queries after a write of their transaction, which would need a frozen copy of its writes.

@@ -32,6 +32,12 @@ const SLOT_COUNT: usize = 256;
 /// The calls that a slot remembers. With 20 lookups each, they cover several hundred views.
 const MAX_SLOT_CALL_COUNT: usize = 32;
 
+/// Returns whether two peeks have the same rows. Their memory limits can differ, and the caller applies its own to an answer.
+fn is_same_read(Peek { partition, unchanged_since, selection, plan, max_bytes: _ }: &Peek, other: &Peek) -> bool {
+    (partition, unchanged_since, selection, plan)
+        == (&other.partition, &other.unchanged_since, &other.selection, &other.plan)
+}
+
 /// The requests that one transaction has sent.
 struct Call {
     peeks: Arc<Vec<Peek>>,
@@ -48,7 +54,7 @@ struct Call {
 impl Call {
     /// Returns the index of `peek`. The peeks mostly come in the same order, so the search starts at `start`.
     fn find_index(&self, peek: &Peek, start: usize) -> Option<usize> {
-        (start..self.peeks.len()).chain(0..start).find(|index| self.peeks[*index] == *peek)
+        (start..self.peeks.len()).chain(0..start).find(|index| is_same_read(&self.peeks[*index], peek))
     }
 
     /// Pairs the index of each of its peeks with the positions in `peeks` that it answers and that lack an answer.
@@ -250,8 +256,10 @@ impl Prefetch {
     ) {
         self.wait_for_replies(catalog, timestamp, peeks, answers).await;
         for (split, parts) in self.split_lookups.iter().map(Arc::as_ref) {
-            let is_missing =
-                |position: &usize| answers[*position].is_none() && split.originals.contains(&peeks[*position]);
+            let is_missing = |position: &usize| {
+                answers[*position].is_none()
+                    && split.originals.iter().any(|original| is_same_read(original, &peeks[*position]))
+            };
             let Some(position) = (0..peeks.len()).find(is_missing) else { continue };
             let mut part_answers = vec![None; parts.len()];
             self.wait_for_replies(catalog, timestamp, parts, &mut part_answers).await;
