@@ -161,6 +161,15 @@ pub enum CatalogOp {
         /// Whether membership is granted rather than revoked.
         is_granted: bool,
     },
+    /// Adds or removes a default grant.
+    SetDefaultGrant {
+        /// The role whose new objects get it.
+        owner: String,
+        /// The grant.
+        grant: DefaultGrant,
+        /// Whether it is added.
+        is_granted: bool,
+    },
     /// Fails with 42501 if this role has been dropped. It guards the operations of a session, which name its role.
     RequireRole(RoleIdentity),
     /// Applies one step of the restore of a backup.
@@ -303,6 +312,15 @@ pub struct RoleOptions {
     /// `PASSWORD NULL`. It is no nested `Option`, because MessagePack writes `Some(None)` as `None`.
     #[serde(default)]
     pub removes_password: bool,
+    /// `CREATE` on the database.
+    #[serde(default)]
+    pub can_create_schemas: Option<bool>,
+    /// `RESET ALL`.
+    #[serde(default)]
+    pub resets_settings: bool,
+    /// `SET` of a setting, or without a value `RESET`.
+    #[serde(default)]
+    pub setting: Option<(String, Option<String>)>,
 }
 
 impl Catalog {
@@ -372,7 +390,7 @@ impl Catalog {
                 renamed_at: 0,
                 revision: Revision::default(),
                 owner: owner.clone(),
-                grants: Grants::new(),
+                grants: self.collect_item_grants(owner, &name.schema, kind)?,
                 create_sql: create_sql.clone(),
                 dependencies: dependencies.clone(),
                 kind: (**kind).clone(),
@@ -440,6 +458,9 @@ impl Catalog {
             CatalogOp::DropRole { name } => self.drop_role(name, timestamp)?,
             CatalogOp::SetPrivileges { target, grantee, privileges, is_granted } => {
                 self.set_privileges(target, grantee, privileges, *is_granted, timestamp)?;
+            }
+            CatalogOp::SetDefaultGrant { owner, grant, is_granted } => {
+                self.set_default_grant(owner, grant, *is_granted, timestamp)?;
             }
             CatalogOp::SetMembership { role, member, is_granted } => {
                 self.set_membership(role, member, *is_granted, timestamp)?
@@ -525,7 +546,12 @@ impl Catalog {
     }
 
     /// Gives the role `name` the version that `change` makes of a copy, if that differs.
-    fn change_role(&mut self, name: &str, timestamp: Timestamp, change: impl FnOnce(&mut Role)) -> SqlResult<()> {
+    pub(crate) fn change_role(
+        &mut self,
+        name: &str,
+        timestamp: Timestamp,
+        change: impl FnOnce(&mut Role),
+    ) -> SqlResult<()> {
         let mut role = self.require_role(name)?.clone();
         change(&mut role);
         if self.get_role(name) != Some(&role) {
@@ -595,8 +621,8 @@ impl Catalog {
     fn create_schema(&mut self, name: &str, owner: &str, timestamp: Timestamp) -> SqlResult<()> {
         self.check_unused_schema_name(name)?;
         self.require_role(owner)?;
-        let schema =
-            Schema { oid: self.allocate_oid(), owner: owner.to_owned(), grants: Grants::new(), items: OrdMap::new() };
+        let grants = self.collect_default_grants(owner, &[DefaultScope::Schemas]);
+        let schema = Schema { oid: self.allocate_oid(), owner: owner.to_owned(), grants, items: OrdMap::new() };
         self.write_version(ObjectVersion::Schema(name.to_owned(), Some(Arc::new(schema))), timestamp);
         Ok(())
     }
@@ -604,6 +630,8 @@ impl Catalog {
     fn drop_schema(&mut self, name: &str, cascade: bool, timestamp: Timestamp) -> SqlResult<()> {
         let ids = self.require_schema(name)?.items.values().copied().collect();
         self.drop_contents(&format!("schema {name}"), ids, cascade, timestamp)?;
+        let scope = DefaultScope::RelationsInSchema(self.require_schema(name)?.oid);
+        self.remove_default_grants(timestamp, |grant| grant.scope == scope)?;
         self.write_version(ObjectVersion::Schema(name.to_owned(), None), timestamp);
         Ok(())
     }
@@ -644,6 +672,9 @@ impl Catalog {
             password_verifier: options.password_verifier.clone(),
             is_password_removed: options.removes_password,
             is_password_suspended: false,
+            can_create_schemas: false,
+            settings: BTreeMap::new(),
+            default_grants: imbl::OrdSet::new(),
             member_of: BTreeSet::new(),
         };
         self.write_version(ObjectVersion::Role(name.to_owned(), Some(Arc::new(role))), timestamp);
@@ -657,6 +688,14 @@ impl Catalog {
         self.change_role(name, timestamp, |role| {
             role.can_login = options.can_login.unwrap_or(role.can_login);
             role.is_superuser = options.is_superuser.unwrap_or(role.is_superuser);
+            role.can_create_schemas = options.can_create_schemas.unwrap_or(role.can_create_schemas);
+            if options.resets_settings {
+                role.settings.clear();
+            }
+            if let Some((name, value)) = &options.setting {
+                role.settings.remove(name);
+                role.settings.extend(value.clone().map(|value| (name.clone(), value)));
+            }
             if options.password_verifier.is_some() || options.removes_password {
                 role.password_verifier.clone_from(&options.password_verifier);
                 role.is_password_removed = options.removes_password;
@@ -685,6 +724,7 @@ impl Catalog {
         for target in Vec::from_iter(items.chain(schemas.map(|(schema, _)| GrantTarget::Schema(schema.to_owned())))) {
             self.write_version(ObjectVersion::Grant(target, name.to_owned(), BTreeSet::new()), timestamp);
         }
+        self.remove_default_grants(timestamp, |grant| grant.grantee == name)?;
         self.write_version(ObjectVersion::Role(name.to_owned(), None), timestamp);
         Ok(())
     }

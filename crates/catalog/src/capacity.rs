@@ -67,8 +67,12 @@ fn can_grow_catalog(operation: &CatalogOp) -> bool {
         CatalogOp::AddColumn { .. } | CatalogOp::CreateWithId { .. } | CatalogOp::Restore { .. } => true,
         CatalogOp::AlterTable { .. } | CatalogOp::ReplaceDefinition { .. } => true,
         CatalogOp::Staging(operation) => matches!(operation, crate::StagingOp::Start { .. }),
-        CatalogOp::SetPrivileges { is_granted, .. } | CatalogOp::SetMembership { is_granted, .. } => *is_granted,
-        CatalogOp::AlterRole { options, .. } => count_message_bytes(options) > MAX_USUAL_VERIFIER_BYTES,
+        CatalogOp::SetPrivileges { is_granted, .. }
+        | CatalogOp::SetMembership { is_granted, .. }
+        | CatalogOp::SetDefaultGrant { is_granted, .. } => *is_granted,
+        CatalogOp::AlterRole { options, .. } => {
+            matches!(options.setting, Some((_, Some(_)))) || count_message_bytes(options) > MAX_USUAL_VERIFIER_BYTES
+        }
         _ => operation.get_id_kind().is_some(),
     }
 }

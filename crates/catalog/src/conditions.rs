@@ -23,6 +23,8 @@ pub enum CatalogCondition {
     SearchableSchema { user: String, schema: String, is_searchable: bool },
     /// `user` is a superuser.
     Superuser { user: String },
+    /// The role `user` has `CREATE` on the database.
+    SchemaCreator { user: String },
     /// `user` may alter and drop what `owner` owns.
     Ownership { user: String, owner: String },
     /// `user` may alter and drop `schema`.
@@ -158,6 +160,7 @@ impl Catalog {
             SearchableSchema { user, schema, is_searchable } => {
                 check_unchanged(self.may_search_schema(user, schema) == *is_searchable, "the access to schema", schema)
             }
+            SchemaCreator { user } => self.check_schema_creation(user),
             Superuser { user } => check_still_held(self.is_superuser(user), user, "a superuser"),
             Ownership { user, owner } => {
                 check_still_held(self.has_ownership(user, owner), user, format_args!("a member of role \"{owner}\""))

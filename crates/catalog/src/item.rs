@@ -405,6 +405,15 @@ pub struct Role {
     /// Whether the password admits nobody, because an earlier release can have removed it.
     #[serde(default)]
     pub is_password_suspended: bool,
+    /// Whether the role has `CREATE` on the database.
+    #[serde(default)]
+    pub can_create_schemas: bool,
+    /// The settings with which its sessions start, by name in lower case.
+    #[serde(default)]
+    pub settings: BTreeMap<String, String>,
+    /// The grants with which its objects start.
+    #[serde(default)]
+    pub default_grants: imbl::OrdSet<crate::DefaultGrant>,
     /// The roles whose privileges this role inherits.
     pub member_of: BTreeSet<String>,
 }

@@ -15,6 +15,7 @@ mod conditions;
 mod copies;
 pub mod copy_selection;
 mod decode;
+mod default_grants;
 mod dependencies;
 mod environment;
 mod format;
@@ -49,6 +50,7 @@ pub use apply::{SYSTEM_SCHEMAS, build_dependency_error, check_column_count};
 pub use capacity::{CatalogCapacity, count_message_bytes};
 pub use conditions::{CatalogCondition, RelationScope};
 pub use decode::{build_failing_plan, decode_with_definitions, has_load_error, is_failing_plan};
+pub use default_grants::{DefaultGrant, DefaultScope};
 pub use dependencies::CatalogDependencies;
 pub use environment::{InputItem, ViewEnvironment, ViewInput};
 pub use format::{format_create_table, format_name, format_options, format_retention};
@@ -58,6 +60,7 @@ pub use item::*;
 pub use layout::check_partition_count;
 pub use parts::find_input_arities;
 pub use physical_plan::{HotKeys, PhysicalPlan, StagePlan};
+pub use privileges::list_privileged_roles;
 pub use privileges::{RoleIdentity, build_dropped_error};
 pub use read_set::{CatalogReadSet, SystemReads};
 pub use replacement::{Revision, STAGING_LEASE_MS, StagedView, StagingOp};
@@ -141,6 +144,9 @@ impl Default for Catalog {
                     password_verifier: None,
                     is_password_removed: false,
                     is_password_suspended: false,
+                    can_create_schemas: false,
+                    settings: BTreeMap::new(),
+                    default_grants: imbl::OrdSet::new(),
                     member_of: BTreeSet::new(),
                 };
                 (name.to_owned(), Arc::new(role))

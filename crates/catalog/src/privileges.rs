@@ -25,12 +25,35 @@ pub struct RoleIdentity {
     restore_count: u32,
     /// The name.
     pub name: String,
+    /// The role that logged in, if its session acts as this one. That lasts only while it is a member.
+    #[serde(default)]
+    session_user: Option<Box<RoleIdentity>>,
 }
 
 impl RoleIdentity {
     /// Returns the identity of [`DEFAULT_ROLE`], which cannot be dropped.
     pub fn new_superuser() -> Self {
-        Self { oid: DEFAULT_ROLE_OID, restore_count: 0, name: DEFAULT_ROLE.to_owned() }
+        Self { oid: DEFAULT_ROLE_OID, restore_count: 0, name: DEFAULT_ROLE.to_owned(), session_user: None }
+    }
+
+    /// Returns this role as a session of `session_user` has it after `SET ROLE`.
+    pub fn with_session_user(self, session_user: &Self) -> Self {
+        Self { session_user: Some(Box::new(session_user.get_session_user().clone())), ..self }
+    }
+
+    /// Returns this role as its own sessions have it.
+    pub fn without_session_user(&self) -> Self {
+        Self { session_user: None, ..self.clone() }
+    }
+
+    /// Returns the role that logged in.
+    pub fn get_session_user(&self) -> &Self {
+        self.session_user.as_deref().unwrap_or(self)
+    }
+
+    /// Returns whether DDL can take a privilege from a session with this identity.
+    pub fn can_lose_privileges(&self) -> bool {
+        self.name != DEFAULT_ROLE || self.session_user.is_some()
     }
 }
 
@@ -38,7 +61,12 @@ impl Catalog {
     /// Returns the identity of the role that is now called `name`.
     pub fn identify_role(&self, name: &str) -> Option<RoleIdentity> {
         let oid = self.get_role(name)?.oid;
-        Some(RoleIdentity { oid, restore_count: self.count_restores_before(oid), name: name.to_owned() })
+        Some(RoleIdentity {
+            oid,
+            restore_count: self.count_restores_before(oid),
+            name: name.to_owned(),
+            session_user: None,
+        })
     }
 
     /// A restore needs a catalog without roles of its own, so only the predefined roles are older than the last one.
@@ -46,10 +74,13 @@ impl Catalog {
         if role_oid < FIRST_USER_OID { 0 } else { self.restores.count }
     }
 
-    /// Returns whether `user` has not been dropped.
+    /// Returns whether `user` has not been dropped, and its session user may still act as it.
     pub fn contains_role(&self, user: &RoleIdentity) -> bool {
         self.get_current().get_role(&user.name).is_some_and(|role| role.oid == user.oid)
             && user.restore_count == self.count_restores_before(user.oid)
+            && user.session_user.as_ref().is_none_or(|member| {
+                self.contains_role(member) && self.get_current().has_ownership(&member.name, &user.name)
+            })
     }
 
     /// Fails with 42501 if `user` has been dropped. Otherwise its name stands for it in this catalog.
@@ -57,6 +88,11 @@ impl Catalog {
         if self.contains_role(user) {
             return Ok(());
         }
+        if let Some(member) = user.session_user.as_ref().filter(|member| self.contains_role(member)) {
+            let message = format!("role \"{}\" may no longer act as role \"{}\"", member.name, user.name);
+            return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Run SET ROLE NONE."));
+        }
+        let user = user.get_session_user();
         let message = format!("role \"{}\" of this session was dropped", user.name);
         Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Open a new connection."))
     }
@@ -242,17 +278,42 @@ impl Catalog {
             return true;
         }
         let roles = self.list_inherited_roles(user);
-        let is_predefined = match privilege {
-            Privilege::Select => roles.contains(READ_ALL_ROLE),
-            Privilege::Insert | Privilege::Update | Privilege::Delete => roles.contains(WRITE_ALL_ROLE),
-            Privilege::Usage => roles.contains(READ_ALL_ROLE) || roles.contains(WRITE_ALL_ROLE),
-            Privilege::Create => false,
-        };
+        let is_predefined = list_predefined_roles(privilege).iter().any(|role| roles.contains(role));
         let is_granted = |role: &str| grants.get(role).is_some_and(|privileges| privileges.contains(&privilege));
         // A dropped role has no entry in `roles` and loses the privileges of `public` too.
         !roles.is_empty()
             && (is_predefined || roles.contains(owner) || is_granted(PUBLIC_ROLE) || roles.into_iter().any(is_granted))
     }
+
+    /// Fails with 42501 unless the role `user` has `CREATE` on the database.
+    pub fn check_schema_creation(&self, user: &str) -> SqlResult<()> {
+        let can_create = |name| self.get_role(name).is_some_and(|role| role.can_create_schemas);
+        if self.has_ownership(user, DEFAULT_ROLE) || self.list_inherited_roles(user).into_iter().any(can_create) {
+            return Ok(());
+        }
+        let error = SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied to create a schema");
+        Err(error.with_hint("It needs CREATE on the database."))
+    }
+}
+
+/// Lists the predefined roles that have `privilege` on every object.
+fn list_predefined_roles(privilege: Privilege) -> &'static [&'static str] {
+    match privilege {
+        Privilege::Select => &[READ_ALL_ROLE],
+        Privilege::Insert | Privilege::Update | Privilege::Delete => &[WRITE_ALL_ROLE],
+        Privilege::Usage => &[READ_ALL_ROLE, WRITE_ALL_ROLE],
+        Privilege::Create => &[],
+    }
+}
+
+/// Lists the roles from which `privilege` on an object with the given `owner` and `grants` can be inherited.
+pub fn list_privileged_roles<'a>(
+    privilege: Privilege,
+    owner: &'a str,
+    grants: &'a Grants,
+) -> impl Iterator<Item = &'a str> {
+    let grantees = grants.iter().filter(move |(_, granted)| granted.contains(&privilege));
+    grantees.map(|(name, _)| name.as_str()).chain([owner]).chain(list_predefined_roles(privilege).iter().copied())
 }
 
 /// Returns error 42P01 for an `item` that a later catalog lacks.

@@ -74,6 +74,8 @@ pub enum ContextValue {
     },
     /// The text of every setting by its name in lower case, as a `Jsonb` object.
     AllSettings,
+    /// `session_user`, as `Text`.
+    SessionUser,
 }
 
 impl ScalarExpr {

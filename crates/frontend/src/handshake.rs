@@ -148,7 +148,8 @@ impl Handshake<'_> {
         }
         self.output.write_authentication(AuthenticationStep::Ok, "");
         let user = &snapshot.catalog.identify_role(user).expect("the role exists in this catalog");
-        let values = apply_parameters(Values::new(user, role.is_superuser), parameters)?;
+        let mut values = apply_parameters(Values::new_for_role(&snapshot.catalog, &user.name)?, parameters)?;
+        values.assume_role(&snapshot.catalog)?;
         let reserved_count = if role.is_superuser { RESERVED_CONNECTION_COUNT } else { 0 };
         let max_connections = self.frontend.config.max_connections;
         let registration = self.frontend.sessions.register(user, self.peer, max_connections + reserved_count);

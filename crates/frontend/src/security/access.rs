@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tidemark_catalog::metadata::Metadata;
-use tidemark_catalog::{Catalog, CatalogReadSet, DEFAULT_ROLE, RoleIdentity, build_dropped_error};
+use tidemark_catalog::{Catalog, CatalogReadSet, RoleIdentity, build_dropped_error};
 use tidemark_client::ControlClient;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tokio::sync::watch;
@@ -135,7 +135,7 @@ impl ReadAccess {
         let has_skipped_versions = self.checked_metadata_version != Some(version - 1);
         if catalogs.any(|earlier| self.check_privileges(&earlier).is_err())
             || (has_skipped_versions
-                && self.user.name != DEFAULT_ROLE
+                && self.user.can_lose_privileges()
                 && catalog.has_evicted_revocation(self.checked_timestamp))
         {
             let message =

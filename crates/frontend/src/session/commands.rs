@@ -38,7 +38,7 @@ impl Session {
             SessionCommand::SetTransaction(modes) => self.set_transaction_modes(*modes).map(|()| "SET")?,
             SessionCommand::SetSessionCharacteristics(modes) => self.set_session_modes(*modes).map(|()| "SET")?,
             SessionCommand::Set { name, value, is_local } => {
-                self.set_value(name, value.as_deref(), *is_local)?;
+                self.execute_set(name, value.as_deref(), *is_local).await?;
                 if value.is_some() { "SET" } else { "RESET" }
             }
             SessionCommand::ResetAll => {
@@ -123,6 +123,7 @@ impl Session {
             ));
         }
         self.reset_settings()?;
+        self.settings.set_role(None, false)?;
         self.statements.remove_named();
         self.portals.clear();
         Ok(())

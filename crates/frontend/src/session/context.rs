@@ -69,6 +69,7 @@ impl Context for SessionContext<'_> {
             ContextValue::Now => Datum::TimestampTz(self.transaction_start_us),
             ContextValue::StatementTimestamp => Datum::TimestampTz(self.statement_start_us),
             ContextValue::CurrentUser => Datum::Text(&self.settings.bind_context.user.name),
+            ContextValue::SessionUser => Datum::Text(&self.settings.bind_context.user.get_session_user().name),
             ContextValue::BackendPid => Datum::Int(self.process_id.into()),
             ContextValue::Setting { name, missing_ok } => match self.get_setting(name) {
                 Ok(text) => return Ok(Row::pack([Datum::Text(&text)])),

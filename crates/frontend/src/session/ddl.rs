@@ -197,7 +197,7 @@ impl Session {
     fn collect_operations(&self, ddl: &PendingDdl) -> SqlResult<Vec<CatalogOp>> {
         let mut operations = Vec::from_iter(ddl.list_guarded_operations().cloned());
         if !operations.is_empty() {
-            operations.insert(0, CatalogOp::RequireRole(self.settings.bind_context.user.clone()));
+            operations.insert(0, CatalogOp::RequireRole(self.settings.bind_context.user.get_session_user().clone()));
         }
         ControlClient::check_ddl_size(&operations).map(|()| operations)
     }

@@ -10,12 +10,31 @@ use tidemark_timeline::Isolation;
 use super::Session;
 use super::transaction::Block;
 use crate::settings::{
-    ISOLATION_SETTING, STRICT_SERIALIZABLE, Settings, format_boolean, format_isolation, parse_boolean,
+    ISOLATION_SETTING, ROLE_SETTING, STRICT_SERIALIZABLE, Settings, format_boolean, format_isolation, parse_boolean,
+    resolve_role,
 };
 
 impl Session {
     /// Executes `SET`, or `RESET` without a `value`.
-    pub(super) fn set_value(&mut self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<()> {
+    pub(super) async fn execute_set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<()> {
+        if !name.eq_ignore_ascii_case(ROLE_SETTING) {
+            return self.set_value(name, value, is_local);
+        }
+        let Some(role) = value else { return self.settings.set_role(None, is_local) };
+        let catalog = Box::pin(self.ask_oracle()).await?.catalog;
+        // The transaction binds in its own catalog, and is checked in the current one, so both must have the role.
+        if let Some(own_catalog) = self.find_catalog() {
+            let user = &self.settings.bind_context.user;
+            if resolve_role(own_catalog, user, role) != resolve_role(&catalog, user, role) {
+                let error =
+                    SqlError::unsupported("SET ROLE to a role that has changed since the start of the transaction");
+                return Err(error.with_hint("End the transaction first."));
+            }
+        }
+        self.settings.set_role(Some((role, &catalog)), is_local)
+    }
+
+    fn set_value(&mut self, name: &str, value: Option<&str>, is_local: bool) -> SqlResult<()> {
         self.pin_access_mode();
         let is_in_block = self.transaction.block != Block::Implicit;
         match (name.to_ascii_lowercase().as_str(), value) {

@@ -11,6 +11,7 @@ use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_sql::BindContext;
 use tidemark_sql::plan::DdlPlan;
 
+use crate::settings::Values;
 use crate::statement::{Action, Parsed};
 
 /// A reservation costs a cut, and an unused identifier nearly nothing. This many cover most transactions.
@@ -97,7 +98,14 @@ impl PendingDdl {
         let restore_condition = self.statements.is_empty().then(|| catalog.build_restore_condition());
         let conditions = restore_condition.into_iter().chain(plan.conditions.iter().cloned());
         let mut operations = Vec::from_iter(conditions.map(CatalogOp::Require));
+        let user = &source.context.user;
+        operations.extend((user != user.get_session_user()).then(|| CatalogOp::RequireRole(user.clone())));
         for operation in &plan.operations {
+            if let CatalogOp::AlterRole { options, .. } = operation
+                && let Some((setting, Some(text))) = &options.setting
+            {
+                Values::new(user, false).set_text(setting, text)?;
+            }
             if catalog.is_skipped(operation) {
                 continue;
             }

@@ -6,7 +6,7 @@
 
 use std::borrow::Cow;
 
-use tidemark_catalog::{Catalog, DEFAULT_ROLE, Privilege, build_concurrent_ddl_error};
+use tidemark_catalog::{Catalog, Privilege, build_concurrent_ddl_error};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Session;
@@ -20,10 +20,9 @@ impl Session {
         self.transaction.snapshot.is_some() && (self.needs_current_catalog() || self.is_snapshot_catalog_outdated())
     }
 
-    /// Returns whether the frontend's catalog may lack a revocation that concerns the user. The role `postgres` cannot
-    /// lose a privilege.
+    /// Returns whether the frontend's catalog may lack a revocation that concerns the user.
     fn needs_current_catalog(&self) -> bool {
-        self.settings.bind_context.user.name != DEFAULT_ROLE && self.find_oracle_answer().is_none()
+        self.settings.bind_context.user.can_lose_privileges() && self.find_oracle_answer().is_none()
     }
 
     /// Returns whether the frontend knows of a change after the transaction's snapshot that can be a revocation.

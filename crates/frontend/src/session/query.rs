@@ -328,7 +328,7 @@ impl Session {
         let arguments = datums[column].as_array().map(RowRef::unpack).unwrap_or_default();
         let signal = match (effect, &arguments[..]) {
             (Effect::SetConfig, &[Datum::Text(name), value, is_local]) => {
-                self.set_value(name, value.as_text(), is_local.is_true())?;
+                self.execute_set(name, value.as_text(), is_local.is_true()).await?;
                 let text = borrow_context!(self, 0).get_setting(name)?;
                 let mut datums = row.unpack();
                 datums[column] = Datum::Text(&text);
@@ -359,7 +359,8 @@ impl Session {
             let authority = if catalog.contains_role(user) && catalog.is_superuser(&user.name) {
                 SignalAuthority::Superuser
             } else {
-                SignalAuthority::Role(user.clone())
+                catalog.check_role_exists(user)?;
+                SignalAuthority::Role(user.without_session_user())
             };
             datums[column] = Datum::Bool(match signal {
                 Signal::Terminate => Box::pin(self.terminate_session(process_id as i32, authority)).await?,

@@ -5,6 +5,7 @@
 
 mod definitions;
 mod report;
+mod role;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ pub use definitions::{
     DEFINITIONS, Definition, ISOLATION_SETTING, STRICT_SERIALIZABLE, find_definition, format_boolean, format_isolation,
     parse_boolean,
 };
+pub use role::{ROLE_SETTING, resolve_role};
 use tidemark_catalog::RoleIdentity;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_sql::BindContext;
@@ -186,9 +188,14 @@ impl Settings {
         Ok(())
     }
 
-    /// Restores the initial value of every setting.
+    /// Restores the initial value of every setting but the role.
     pub fn reset_all(&mut self) {
-        self.restore_snapshot(SettingsSnapshot { current: self.initial.clone(), committed: self.initial.clone() });
+        let [current, committed] = [&self.state.current, &self.state.committed].map(|previous| {
+            let mut values = self.initial.clone();
+            Arc::make_mut(&mut values).copy_role(previous);
+            values
+        });
+        self.restore_snapshot(SettingsSnapshot { current, committed });
     }
 
     /// Returns the state for a savepoint.

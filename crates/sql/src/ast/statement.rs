@@ -146,8 +146,10 @@ pub(crate) enum Ddl {
         columns: Vec<String>,
         if_not_exists: bool,
     },
+    AlterDefaultPrivileges(DefaultPrivileges),
     CreateSchema {
         name: String,
+        owner: Option<String>,
         if_not_exists: bool,
     },
     CreateCluster {
@@ -186,6 +188,12 @@ pub(crate) enum Ddl {
         objects: GrantObjects,
         grantees: Vec<String>,
         is_granted: bool,
+    },
+    /// Without `can_create_schemas`, it grants only what every role has.
+    GrantDatabase {
+        name: String,
+        grantees: Vec<String>,
+        can_create_schemas: Option<bool>,
     },
     GrantRole {
         roles: Vec<String>,
@@ -262,6 +270,18 @@ pub(crate) enum GrantObjects {
     Relations(Vec<ObjectName>),
     Schemas(Vec<String>),
     AllRelationsInSchemas(Vec<String>),
+}
+
+/// `ALTER DEFAULT PRIVILEGES`.
+#[derive(Clone, Debug)]
+pub(crate) struct DefaultPrivileges {
+    /// `None` is the current user, as is an empty list.
+    pub owners: Vec<Option<String>>,
+    pub schemas: Vec<String>,
+    pub is_on_schemas: bool,
+    pub privileges: Option<BTreeSet<Privilege>>,
+    pub grantees: Vec<String>,
+    pub is_granted: bool,
 }
 
 #[derive(Clone, Debug)]

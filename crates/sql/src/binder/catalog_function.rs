@@ -113,7 +113,8 @@ const MACROS: &[Macro] = &[
         &["has_database_privilege"],
         &[Text, Text],
         2,
-        "upper($2) = 'CONNECT' OR (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user)",
+        "upper($2) = 'CONNECT' OR (SELECT rolsuper OR oid IN (SELECT role FROM tidemark.privileges \
+         WHERE kind = 'database' AND privilege = upper($2)) FROM pg_catalog.pg_roles WHERE rolname = current_user)",
     ),
     define_function(&["pg_is_in_recovery"], &[], 0, "false"),
     define_function(&["pg_my_temp_schema"], &[], 0, "0::oid"),
@@ -147,7 +148,7 @@ impl Binder<'_> {
             candidate.names.contains(&name)
                 && (candidate.required_count..=candidate.parameter_types.len()).contains(&arguments.len())
         };
-        let Some(found) = MACROS.iter().find(accepts) else { return Ok(None) };
+        let Some(found) = MACROS.iter().find(accepts) else { return self.apply_privilege_function(name, arguments) };
         let mut converted = Vec::new();
         for (argument, target) in arguments.iter().zip(found.parameter_types) {
             // A name, as in `pg_get_viewdef('v')`, stands for its relation.

@@ -1,6 +1,6 @@
 //! Changes to the catalog. [`Catalog::apply`](tidemark_catalog::Catalog::apply) checks names and dependencies again.
 
-use tidemark_catalog::{CatalogOp, Index, ItemKind, ItemType, Privilege, QualifiedName};
+use tidemark_catalog::{CatalogCondition, CatalogOp, Index, ItemKind, ItemType, Privilege, QualifiedName};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
@@ -63,7 +63,9 @@ fn get_tag(ddl: &Ddl) -> &'static str {
             ObjectType::Cluster => "DROP CLUSTER",
             ObjectType::Role => "DROP ROLE",
         },
-        Ddl::Grant { is_granted: true, .. } => "GRANT",
+        Ddl::AlterDefaultPrivileges(_) => "ALTER DEFAULT PRIVILEGES",
+        Ddl::GrantDatabase { can_create_schemas: Some(false), .. } => "REVOKE",
+        Ddl::GrantDatabase { .. } | Ddl::Grant { is_granted: true, .. } => "GRANT",
         Ddl::Grant { .. } => "REVOKE",
         Ddl::GrantRole { is_granted: true, .. } => "GRANT ROLE",
         Ddl::GrantRole { .. } => "REVOKE ROLE",
@@ -108,17 +110,18 @@ impl Binder<'_> {
             Ddl::CreateIndex { name, on, columns, if_not_exists } => {
                 self.bind_create_index(name.as_deref(), on, columns, *if_not_exists)
             }
-            Ddl::CreateSchema { name, if_not_exists } => {
-                self.check_superuser("create a schema")?;
+            Ddl::AlterDefaultPrivileges(statement) => self.bind_default_privileges(statement),
+            Ddl::GrantDatabase { name, grantees, can_create_schemas } => {
+                self.bind_grant_database(name, grantees, *can_create_schemas)
+            }
+            Ddl::CreateSchema { name, owner, if_not_exists } => {
+                self.catalog
+                    .check_condition(CatalogCondition::SchemaCreator { user: self.context.user.name.clone() })?;
+                let owner = self.resolve_own_role(owner.as_deref())?;
                 if *if_not_exists {
                     self.record_schema_name(name);
                 }
-                Ok(CatalogOp::CreateSchema {
-                    name: name.clone(),
-                    owner: self.context.user.name.clone(),
-                    if_not_exists: *if_not_exists,
-                }
-                .into())
+                Ok(CatalogOp::CreateSchema { name: name.clone(), owner, if_not_exists: *if_not_exists }.into())
             }
             &Ddl::CreateCluster { ref name, replication_factor, if_not_exists } => {
                 self.check_superuser("create a cluster")?;

@@ -97,9 +97,8 @@ impl Binder<'_> {
                     target,
                 )
             }
-            ("current_user" | "current_role" | "session_user" | "user", []) => {
-                build_context(ContextValue::CurrentUser, Name)
-            }
+            ("session_user", []) => build_context(ContextValue::SessionUser, Name),
+            ("current_user" | "current_role" | "user", []) => build_context(ContextValue::CurrentUser, Name),
             ("pg_backend_pid", []) => build_context(ContextValue::BackendPid, Int4),
             ("current_setting", [name, rest @ ..]) if rest.len() <= 1 => self.bind_setting(name, rest.first())?,
             ("current_database" | "current_catalog", []) => build_text(Some(DATABASE_NAME), Name),

@@ -23,6 +23,7 @@ mod names;
 mod order;
 mod parameters;
 mod postponement;
+mod privilege_function;
 mod query;
 mod record;
 mod rewrite;

@@ -267,6 +267,7 @@ impl Binder<'_> {
         let mut relation = self.finish_plan(node, &list_ids(&relation_columns))?;
         remove_temporal_tie_breakers(&mut relation);
         let relation = gate_maintained_subqueries(relation);
+        let relation = self.substitute_role_names(relation);
         check_maintainable(&relation, "SUBSCRIBE")?;
         let mut columns = vec![Column::new("mz_timestamp", ScalarType::Int8)];
         columns.extend(with_progress.then(|| Column::new("mz_progressed", ScalarType::Bool)));

@@ -9,6 +9,9 @@ use crate::ast::*;
 
 impl Parser<'_> {
     pub(super) fn parse_alter(&mut self) -> SqlResult<Ddl> {
+        if self.accept_all(&["default", "privileges"]) {
+            return self.parse_default_privileges();
+        }
         match self.parse_object_type("ALTER")? {
             ObjectType::Item(item_type) => self.parse_alter_item(item_type),
             ObjectType::Cluster => {
@@ -20,7 +23,16 @@ impl Parser<'_> {
             }
             ObjectType::Role => {
                 let (name, mut options) = (self.parse_identifier()?, RoleOptions::default());
-                self.parse_role_options(&mut options)?;
+                self.refuse_keywords("ALTER ROLE ...", &["in"])?;
+                if self.accept("set") {
+                    options.setting = Some(self.parse_setting()?);
+                } else if self.accept_all(&["reset", "all"]) {
+                    options.resets_settings = true;
+                } else if self.accept("reset") {
+                    options.setting = Some((self.parse_setting_name()?, None));
+                } else {
+                    self.parse_role_options(&mut options)?;
+                }
                 Ok(Ddl::AlterRole { name, options })
             }
             ObjectType::Schema => {

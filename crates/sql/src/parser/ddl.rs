@@ -1,6 +1,6 @@
 //! `CREATE`, `DROP`, `GRANT` and `REVOKE`.
 
-use tidemark_catalog::{ItemType, Privilege, RoleOptions};
+use tidemark_catalog::{ItemType, RoleOptions};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::expression::Precedence;
@@ -64,10 +64,15 @@ impl Parser<'_> {
             ObjectType::Item(ItemType::Table) => self.parse_create_table(if_not_exists),
             ObjectType::Item(_) => self.parse_create_index(if_not_exists),
             ObjectType::Schema => {
-                self.refuse_keywords("CREATE SCHEMA", &["authorization"])?;
+                let is_owner_name = self.accept("authorization");
                 let name = self.parse_identifier()?;
-                self.refuse_keywords("CREATE SCHEMA ...", &["authorization", "create", "grant"])?;
-                Ok(Ddl::CreateSchema { name, if_not_exists })
+                let owner = match is_owner_name {
+                    true => Some(name.clone()),
+                    false if self.accept("authorization") => self.parse_role_name()?,
+                    false => None,
+                };
+                self.refuse_keywords("CREATE SCHEMA ...", &["create", "grant"])?;
+                Ok(Ddl::CreateSchema { name, owner, if_not_exists })
             }
             ObjectType::Cluster => {
                 let name = self.parse_identifier()?;
@@ -262,65 +267,5 @@ impl Parser<'_> {
         })?;
         let cascade = !self.accept("restrict") && self.accept("cascade");
         Ok(Ddl::Drop { object_type, names, if_exists, cascade })
-    }
-
-    fn parse_grant(&mut self, is_granted: bool) -> SqlResult<Ddl> {
-        let preposition = if is_granted { "to" } else { "from" };
-        if self.peek_at(1) == "option" {
-            return Err(SqlError::unsupported("a grant option"));
-        }
-        let names = if self.accept("all") {
-            self.accept("privileges");
-            None
-        } else {
-            Some(self.parse_list(Self::parse_label)?)
-        };
-        if self.peek() == "(" {
-            return Err(SqlError::unsupported("a column privilege"));
-        }
-        let ddl = match names {
-            Some(roles) if self.accept(preposition) => {
-                Ddl::GrantRole { roles, members: self.parse_list(Self::parse_identifier)?, is_granted }
-            }
-            _ => {
-                let privileges = names.map(|names| names.iter().map(|name| find_privilege(name)).collect());
-                let objects = self.parse_grant_objects()?;
-                self.expect(preposition)?;
-                let grantees = self.parse_list(Self::parse_identifier)?;
-                Ddl::Grant { privileges: privileges.transpose()?, objects, grantees, is_granted }
-            }
-        };
-        if self.peek() == "with" {
-            return Err(SqlError::unsupported("a grant option"));
-        }
-        // Without grant options no privilege depends on another.
-        self.accept_any(&["cascade", "restrict"]);
-        Ok(ddl)
-    }
-
-    fn parse_grant_objects(&mut self) -> SqlResult<GrantObjects> {
-        self.expect("on")?;
-        if self.accept_all(&["all", "tables", "in", "schema"]) {
-            return self.parse_list(Self::parse_identifier).map(GrantObjects::AllRelationsInSchemas);
-        }
-        if self.accept("schema") {
-            return self.parse_list(Self::parse_identifier).map(GrantObjects::Schemas);
-        }
-        if !self.accept("table") && !matches!(self.peek_at(1), "to" | "from" | "," | ".") {
-            return Err(self.build_unsupported_error("a privilege on"));
-        }
-        self.parse_list(Self::parse_object_name).map(GrantObjects::Relations)
-    }
-}
-
-fn find_privilege(name: &str) -> SqlResult<Privilege> {
-    match name {
-        "select" => Ok(Privilege::Select),
-        "insert" => Ok(Privilege::Insert),
-        "update" => Ok(Privilege::Update),
-        "delete" => Ok(Privilege::Delete),
-        "usage" => Ok(Privilege::Usage),
-        "create" => Ok(Privilege::Create),
-        _ => Err(SqlError::unsupported(format_args!("the privilege {}", name.to_uppercase()))),
     }
 }

@@ -7,6 +7,7 @@ mod alter;
 pub(crate) mod collation;
 mod ddl;
 mod expression;
+mod grant;
 mod grouping;
 pub(crate) mod keywords;
 mod lexer;

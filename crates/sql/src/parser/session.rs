@@ -106,15 +106,21 @@ impl Parser<'_> {
             return self.parse_transaction_modes().map(SessionCommand::SetSessionCharacteristics);
         }
         let is_local = !self.accept("session") && self.accept("local");
-        self.refuse_keywords("SET", &["role", "authorization", "constraints"])?;
+        self.refuse_keywords("SET", &["authorization", "constraints"])?;
         if self.accept("transaction") {
             self.refuse_keywords("SET TRANSACTION", &["snapshot"])?;
             return self.parse_transaction_modes().map(SessionCommand::SetTransaction);
         }
+        let (name, value) = self.parse_setting()?;
+        Ok(SessionCommand::Set { name, value, is_local })
+    }
+
+    /// Parses the name and the value that follow `SET`. The value is `None` for `DEFAULT`.
+    pub(super) fn parse_setting(&mut self) -> SqlResult<(String, Option<String>)> {
         let name = if self.accept_all(&["time", "zone"]) {
             if self.accept("interval") {
                 let value = Some(self.parse_time_zone_interval()?);
-                return Ok(SessionCommand::Set { name: "timezone".to_owned(), value, is_local });
+                return Ok(("timezone".to_owned(), value));
             }
             "timezone".to_owned()
         } else if self.accept("names") {
@@ -123,7 +129,7 @@ impl Parser<'_> {
             "search_path".to_owned()
         } else {
             let name = self.parse_setting_name()?;
-            if !self.accept("to") {
+            if !self.accept("to") && (name != "role" || self.peek() == "=") {
                 self.expect("=")?;
             }
             name
@@ -134,7 +140,7 @@ impl Parser<'_> {
         };
         let elements = if is_default { None } else { Some(self.parse_list(Self::parse_setting_value)?) };
         let value = elements.map(|elements| elements.into_iter().map(format_element).collect::<Vec<_>>().join(", "));
-        Ok(SessionCommand::Set { name, value, is_local })
+        Ok((name, value))
     }
 
     /// Parses what follows `SET TIME ZONE INTERVAL`, and returns the text from which the setting reads the offset.
@@ -144,7 +150,7 @@ impl Parser<'_> {
         Ok(format!("INTERVAL '{}'", to_text(offset, ScalarType::Interval, TimeZone::UTC)))
     }
 
-    fn parse_setting_name(&mut self) -> SqlResult<String> {
+    pub(super) fn parse_setting_name(&mut self) -> SqlResult<String> {
         const PHRASES: [(&[&str], &str); 3] = [
             (&["time", "zone"], "timezone"),
             (&["transaction", "isolation", "level"], "default_transaction_isolation"),

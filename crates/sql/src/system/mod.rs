@@ -6,6 +6,7 @@
 mod access_list;
 mod information_schema;
 mod objects;
+mod privileges;
 mod relations;
 mod runtime;
 mod static_catalog;
@@ -94,6 +95,7 @@ static RELATIONS: LazyLock<Vec<SystemRelation>> = LazyLock::new(|| {
         information_schema::DEFINITIONS,
         objects::DEFINITIONS,
         runtime::DEFINITIONS,
+        privileges::DEFINITIONS,
     ];
     groups
         .into_iter()

@@ -76,8 +76,10 @@ pub(super) const DEFINITIONS: &[Definition] = &[
          rolreplication bool, rolconnlimit int4, rolpassword text, rolvaliduntil timestamptz, rolbypassrls bool, rolconfig text[]",
         |catalog, rows| {
             for (name, role) in catalog.list_roles() {
+                let settings = Vec::from_iter(role.settings.iter().map(|(name, value)| format!("{name}={value}")));
+                let settings = (!settings.is_empty()).then(|| Row::pack(settings.iter().map(|text| Datum::Text(text))));
                 push_row!(rows, {
-                    oid: role.oid, rolname: name, rolsuper: role.is_superuser, rolinherit: true,
+                    rolconfig: settings.as_ref(), oid: role.oid, rolname: name, rolsuper: role.is_superuser, rolinherit: true,
                     rolcreaterole: role.is_superuser, rolcanlogin: role.can_login, rolconnlimit: -1, rolpassword: "********",
                 });
             }

@@ -11,6 +11,7 @@ mod passwords;
 mod replaced_views;
 mod revocation;
 mod roles;
+mod session_roles;
 mod settings;
 mod statistics;
 mod stored_definitions;
