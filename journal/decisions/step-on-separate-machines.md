@@ -26,3 +26,8 @@ second attempt admitted less than the deployment carries unthrottled, on machine
 - 15 splits waited for the lag to end. The throttle then lowered their views' cost, so all but two were withdrawn, and the throttled state was stable.
 
 One machine had hidden all three, because its pipeline is a fifth as long and its splits were forced.
+
+## Second run, at 66da73d9
+
+**The question.** Backpressure now judges views by their utilization, and the operators run on columns. A model with latency and jitter admits 80 % of the capacity instead of 18 to 32 %.
+Do the real machines now carry 1.5 million changes/s after the step? The first run's fault appeared only there.
