@@ -31,3 +31,15 @@ One machine had hidden all three, because its pipeline is a fifth as long and it
 
 **The question.** Backpressure now judges views by their utilization, and the operators run on columns. A model with latency and jitter admits 80 % of the capacity instead of 18 to 32 %.
 Do the real machines now carry 1.5 million changes/s after the step? The first run's fault appeared only there.
+
+**They do.** New VMs, whose hosts withheld at most 0.1 cores each, so this run does not separate the code's gain from that of the machines. The coordinators logged backpressure at trace level.
+
+| Offered changes/s | Admitted | Dashboard p50, p99, p99.9 in ms | Write p50, p99 | `SELECT 1` p99 | Busy cores of 8: ingest, compute |
+|---|--:|---|---|--:|---|
+| 600,000 for 30 s | 591,000 | 4.3, 14.5, 78 | 63, 100 | 2.8 | |
+| Then 1.5 million for 100 s | 1,499,000 | 5.8, 46, 257 | 100, 532 | 3.9 | 3.5, 4.4 |
+
+No request failed, no sample of `tidemark.throttles` had a row, and none of 65,556 recomputed results was wrong. The drivers reconnected between the rows, with about 10 s without load.
+The p99 of a single second was 13 to 20 ms without a split or a burst, up to 65 ms during splits, and up to 434 ms in the seconds with twice the rate. Splits ran one at a time until second 78.
+
+**Not answered:** ten minutes, a start from idle, the ratio to the rollups mix, and starved hosts with the new rule. The leader's log was too large to copy, so moves were not counted.
