@@ -62,6 +62,7 @@ fn trace_stored_types() -> serde_reflection::Result<Registry> {
     trace_types!(expr::OrderStatistic, expr::FloatStatistic, expr::AggregateKind, expr::TableFunction);
     trace_types!(expr::FrameBound, expr::WindowExpr, expr::JoinKind, expr::RelationExpr);
     trace_types!(catalog::OrderOrigin, catalog::Privilege, catalog::ItemKind, catalog::IdKind, catalog::GrantTarget);
+    trace_types!(catalog::DefaultScope);
     trace_types!(
         catalog::RelationScope,
         catalog::CatalogCondition,
