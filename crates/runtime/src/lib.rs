@@ -27,6 +27,8 @@ macro_rules! dispatch {
 
 mod dial;
 pub mod fs;
+#[cfg(all(target_os = "linux", target_pointer_width = "64"))]
+pub mod huge_pages;
 mod identity;
 pub mod memory_limit;
 pub mod net;

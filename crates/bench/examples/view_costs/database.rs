@@ -10,8 +10,12 @@ use tidemark_dataflow::{Dataflow, SourceBatch};
 use tidemark_repr::{
     Arena, CollectionId, Datum, Row, RowBatchBuilder, SqlResult, TimeZone, Timestamp, UpdateBatch, parse_text,
 };
+use tidemark_runtime::huge_pages::HugePagePromoter;
 use tidemark_sql::optimizer::optimize_dataflow;
 use tidemark_sql::{BindContext, Plan, bind, parse};
+
+/// These scans cover 7.5 GiB.
+const PROMOTION_CALL_COUNT: usize = 60;
 
 struct View {
     collection: CollectionId,
@@ -32,6 +36,7 @@ pub struct Database {
     has_row_inputs: bool,
     /// Empty for all.
     families: Vec<String>,
+    pub promoter: Option<HugePagePromoter>,
     catalog: Catalog,
     /// The rows of each table by key, and its updates since the last cut.
     tables: BTreeMap<CollectionId, (HashMap<Row, Row>, RowBatchBuilder)>,
@@ -219,5 +224,11 @@ impl Database {
             };
         }
         print_line("total", total, total_bytes);
+        if let Some(promoter) = &mut self.promoter {
+            let start_ns = read_thread_cpu_ns();
+            let page_count: usize =
+                (0..PROMOTION_CALL_COUNT).map(|_| promoter.promote_next_ranges(|| true).unwrap_or(0)).sum();
+            eprintln!("{page_count} new huge pages in {} ms", (read_thread_cpu_ns() - start_ns) / 1_000_000);
+        }
     }
 }

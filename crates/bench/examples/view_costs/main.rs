@@ -13,6 +13,7 @@ use anyhow::Context;
 use clap::Parser;
 use database::Database;
 use tidemark_bench::{WorkloadOptions, WorkloadReplay};
+use tidemark_runtime::huge_pages::HugePagePromoter;
 
 const SNAPSHOT_TIMESTAMP: u64 = 1_800_000_000_000;
 
@@ -24,6 +25,9 @@ struct Options {
     /// Maintain only the views of these lines of the report.
     #[arg(long, global = true, value_delimiter = ',')]
     families: Vec<String>,
+    /// Do not move the heap to huge pages before each phase.
+    #[arg(long, global = true)]
+    small_pages: bool,
     #[command(subcommand)]
     workload: Workload,
 }
@@ -103,6 +107,7 @@ fn replay_script(database: &mut Database, path: &Path) -> anyhow::Result<()> {
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
     let database = &mut Database::new(options.row_inputs, options.families)?;
+    database.promoter = (!options.small_pages).then(HugePagePromoter::new).transpose().context("pass --small-pages")?;
     match options.workload {
         Workload::Driver { cut_sizes, phase_changes, workload } => {
             replay_driver(database, &workload, &cut_sizes, phase_changes)

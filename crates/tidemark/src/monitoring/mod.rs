@@ -111,6 +111,10 @@ impl Monitor {
             std::future::ready(memory.list_usage())
         }));
         tidemark_runtime::spawn(release_memory_periodically());
+        #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
+        if config.role == Role::Compute {
+            tidemark_runtime::huge_pages::start_promotion();
+        }
         Ok(monitor)
     }
 

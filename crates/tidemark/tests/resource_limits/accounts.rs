@@ -55,7 +55,8 @@ async fn workers_return_the_memory_of_deleted_rows() {
     }
     assert_eq!(query_integer(&client, "SELECT count(*) FROM docked").await, 1000);
     for worker in &workers {
-        let allows_huge_pages = read_process_status(cluster.get_node(worker).pid, "THP_enabled:") != 0;
+        let mappings = std::fs::read_to_string(format!("/proc/{}/smaps", cluster.get_node(worker).pid)).unwrap();
+        let allows_huge_pages = mappings.lines().any(|line| line.starts_with("THPeligible:") && !line.ends_with('0'));
         assert!(!allows_huge_pages, "khugepaged would make the memory that {worker} returns resident again");
         wait_until(async || {
             let heap_mib = read_heap_bytes(&cluster, worker) >> 20;

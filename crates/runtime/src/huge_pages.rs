@@ -1,0 +1,170 @@
+//! Turns the fully used parts of the heap into huge pages.
+//!
+//! A random access to state that is far larger than the cache also misses the TLB, and in a virtual machine that page walk
+//! takes longer than the access. Linux's own policy is unusable here: it gives a huge page to every range with a single
+//! used page, so memory that the allocator has returned becomes resident again.
+//!
+//! **Invariant:** only [`HugePagePromoter`] creates huge pages, and it adds at most a sixteenth to the resident size of a
+//! range. Returning a part of a huge page splits it as usual.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use linux_raw_sys::general::{
+    MADV_COLLAPSE, PAGE_IS_FILE, PAGE_IS_HUGE, PAGE_IS_PFNZERO, PAGE_IS_PRESENT, page_region, pm_scan_arg,
+};
+
+use crate::process::read_cpu_time;
+use crate::thread;
+
+const SETTINGS_DIRECTORY: &str = "/sys/kernel/mm/transparent_hugepage";
+const HUGE_PAGE_BYTES: u64 = 2 << 20;
+const MIN_RESIDENT_BYTES: u64 = HUGE_PAGE_BYTES / 17 * 16;
+/// One scan examines this many resident small pages, which are 128 MiB.
+const MAX_SCANNED_PAGE_COUNT: u64 = 32 << 10;
+const MAX_REGION_COUNT: usize = 2048;
+/// Linux maps nothing above this address unless a process asks for it.
+const END_ADDRESS: u64 = (1 << 47) - HUGE_PAGE_BYTES;
+/// From `linux/prctl.h` of Linux 6.18.
+const PR_THP_DISABLE_EXCEPT_ADVISED: libc::c_ulong = 1 << 1;
+/// From `linux/fs.h` of Linux 6.7.
+const PAGEMAP_SCAN: libc::Ioctl = libc::_IOWR::<pm_scan_arg>(b'f' as u32, 16);
+
+const PROMOTION_INTERVAL: Duration = Duration::from_millis(500);
+/// Promotion gets this part of the CPU time of the process. A huge page takes up to 5 ms, which only a busy process regains.
+const BUDGET_DIVISOR: u32 = 20;
+/// A process with a smaller budget for an interval is idle. A larger one is cut, so that a scan is not outdated.
+const BUDGETS: std::ops::RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(50);
+
+/// Starts a thread that promotes memory whenever the process is busy, or logs why it cannot.
+pub fn start_promotion() {
+    return_if_simulated!();
+    let run_thread = || {
+        let Err(error) = promote_periodically();
+        tracing::info!(%error, "huge pages are unavailable, so large views need more CPU time");
+    };
+    thread::Builder::new().name("huge-pages".to_owned()).spawn(run_thread).ok();
+}
+
+fn promote_periodically() -> io::Result<std::convert::Infallible> {
+    let (mut promoter, mut allowed_time) = (HugePagePromoter::new()?, Duration::ZERO);
+    loop {
+        let start_time = read_cpu_time();
+        thread::sleep(PROMOTION_INTERVAL);
+        let budget = read_cpu_time().saturating_sub(start_time) / BUDGET_DIVISOR;
+        if budget < *BUDGETS.start() {
+            continue;
+        }
+        // An overrun reduces the next budget, but an unused budget does not accumulate.
+        allowed_time = allowed_time.min(thread::get_cpu_time()) + budget.min(*BUDGETS.end());
+        let has_time = || thread::get_cpu_time() < allowed_time;
+        if has_time() {
+            promoter.promote_next_ranges(has_time)?;
+        }
+    }
+}
+
+/// Scans the memory of this process in a cycle.
+#[derive(Debug)]
+pub struct HugePagePromoter {
+    page_map: File,
+    next_address: u64,
+}
+
+impl HugePagePromoter {
+    /// Lets the process have the huge pages that it asks for. Fails if the kernel cannot limit them to those.
+    pub fn new() -> io::Result<Self> {
+        let read_setting = |name| std::fs::read_to_string(format!("{SETTINGS_DIRECTORY}/{name}"));
+        let mode = read_setting("enabled")?;
+        if mode.contains("[never]") || read_setting("hpage_pmd_size")?.trim().parse() != Ok(HUGE_PAGE_BYTES) {
+            return Err(io::Error::other("transparent huge pages of 2 MiB are disabled"));
+        }
+        let mut promoter = Self { page_map: File::open("/proc/self/pagemap")?, next_address: 0 };
+        promoter.scan_small_pages()?;
+        promoter.next_address = 0;
+        match disable_huge_pages(true, PR_THP_DISABLE_EXCEPT_ADVISED) {
+            Err(_) if mode.contains("[madvise]") => disable_huge_pages(false, 0)?,
+            result => result?,
+        }
+        Ok(promoter)
+    }
+
+    /// Promotes the almost fully resident ranges of the next scan while `has_time`, and returns their number. It blocks
+    /// while the kernel copies them. Other threads wait for one copy if they touch its range or cause a page fault.
+    pub fn promote_next_ranges(&mut self, has_time: impl Fn() -> bool) -> io::Result<usize> {
+        let mut promoted_count = 0;
+        for address in list_dense_ranges(&self.scan_small_pages()?) {
+            let start = std::ptr::without_provenance_mut(address as usize);
+            // SAFETY: this advice changes no contents, and fails for a range that is no longer mapped.
+            let result = unsafe { libc::madvise(start, HUGE_PAGE_BYTES as usize, MADV_COLLAPSE as libc::c_int) };
+            promoted_count += usize::from(result == 0);
+            if !has_time() {
+                self.next_address = address + HUGE_PAGE_BYTES;
+                break;
+            }
+        }
+        Ok(promoted_count)
+    }
+
+    /// Returns the next address ranges of resident anonymous small pages, in ascending order.
+    fn scan_small_pages(&mut self) -> io::Result<Vec<Range<u64>>> {
+        let mut regions = vec![page_region { start: 0, end: 0, categories: 0 }; MAX_REGION_COUNT];
+        let excluded_categories = u64::from(PAGE_IS_HUGE | PAGE_IS_FILE | PAGE_IS_PFNZERO);
+        let mut request = pm_scan_arg {
+            size: size_of::<pm_scan_arg>() as u64,
+            flags: 0,
+            start: self.next_address,
+            end: END_ADDRESS,
+            walk_end: 0,
+            vec: regions.as_mut_ptr().expose_provenance() as u64,
+            vec_len: regions.len() as u64,
+            max_pages: MAX_SCANNED_PAGE_COUNT,
+            category_inverted: excluded_categories,
+            category_mask: excluded_categories | u64::from(PAGE_IS_PRESENT),
+            category_anyof_mask: 0,
+            return_mask: PAGE_IS_PRESENT.into(),
+        };
+        // SAFETY: the kernel writes only to `request`, and to at most `vec_len` elements of `regions`.
+        let region_count = unsafe { libc::ioctl(self.page_map.as_raw_fd(), PAGEMAP_SCAN, &raw mut request) };
+        regions.truncate(usize::try_from(region_count).map_err(|_| io::Error::last_os_error())?);
+        // A scan covers several ranges, and the next one starts with the range in which it has ended.
+        self.next_address = request.walk_end % END_ADDRESS / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        Ok(regions.iter().map(|region| region.start..region.end).collect())
+    }
+}
+
+fn disable_huge_pages(is_disabled: bool, flags: libc::c_ulong) -> io::Result<()> {
+    const UNUSED: libc::c_ulong = 0;
+    // SAFETY: this operation takes no pointer.
+    let result =
+        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, libc::c_ulong::from(is_disabled), flags, UNUSED, UNUSED) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Returns the addresses of the huge pages that the ascending `resident` ranges almost fill.
+fn list_dense_ranges(resident: &[Range<u64>]) -> Vec<u64> {
+    let parts = Vec::from_iter(resident.iter().flat_map(|range| {
+        let starts = (range.start / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES..range.end).step_by(HUGE_PAGE_BYTES as usize);
+        starts.map(|start| (start, range.end.min(start + HUGE_PAGE_BYTES) - range.start.max(start)))
+    }));
+    let pages = parts.chunk_by(|left, right| left.0 == right.0);
+    pages
+        .filter(|parts| parts.iter().map(|(_, size)| size).sum::<u64>() >= MIN_RESIDENT_BYTES)
+        .map(|parts| parts[0].0)
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_almost_fully_resident_ranges_are_promoted() {
+        let resident_kib = [1024..4096 + 900, 4096 + 964..6144 + 1000, 6144 + 1200..8192 + 64];
+        let resident = resident_kib.map(|range| range.start << 10..range.end << 10);
+        assert_eq!(list_dense_ranges(&resident), [2 << 20, 4 << 20]);
+    }
+}
