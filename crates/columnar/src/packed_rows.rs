@@ -41,8 +41,7 @@ impl PackedRows {
     pub fn pack_columns(columns: &[&Column], row_count: usize) -> Self {
         let get_fixed_bytes = |column: &&Column| match column.get_type().get_layout() {
             Layout::Encoded => 0,
-            Layout::Null => 1,
-            Layout::Fixed64 => EncodedNumber::MAX_BYTES,
+            Layout::Null | Layout::Fixed64 => EncodedNumber::MAX_BYTES,
             Layout::Fixed128 => MAX_FIXED_VALUE_BYTES,
         };
         let fixed_bytes: usize = columns.iter().map(get_fixed_bytes).sum();
@@ -101,6 +100,14 @@ fn append_column(column: &Column, ranges: &mut [Range<usize>], buffer: &mut [u8]
         ColumnType::Int => append_numbers(column, ranges, buffer, EncodedNumber::from_integer),
         ColumnType::Numeric64(scale) => {
             append_numbers(column, ranges, buffer, |word| EncodedNumber::from_decimal(word, scale))
+        }
+        column_type @ (ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz) => {
+            append_numbers(column, ranges, buffer, |word| {
+                EncodedNumber::from_datetime(column_type.build_datum(word.into()))
+            });
+        }
+        ColumnType::Null => {
+            ranges.iter_mut().for_each(|range| range.end += EncodedNumber::NULL.write_to(&mut buffer[range.end..]))
         }
         ColumnType::Encoded => {
             ranges.iter_mut().enumerate().for_each(|(row, range)| append_value(range, column.get_encoded(row)))

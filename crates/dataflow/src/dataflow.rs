@@ -104,6 +104,7 @@ impl Dataflow {
         let builder = memory.charge_allocations(build_graph)?;
         let mut step = Step::new(memory.clone());
         step.rows.repetition = builder.result_repetition;
+        step.rows.fused_columns = builder.fused_result_columns;
         Ok(Self {
             sources: builder.sources,
             inputs: builder.inputs,
@@ -154,22 +155,21 @@ impl Dataflow {
     /// Adds one `batch` of the source at `source_index` to the step. The batch need not be consolidated.
     pub fn push(&mut self, source_index: usize, batch: &UpdateBatch) -> SqlResult<()> {
         self.push_input(source_index, batch.timestamp, &batch.errors, |pending, output| {
-            if batch.rows.get_byte_size() < BATCH_BYTES {
+            if batch.rows.get_byte_size() < BATCH_BYTES && !output.is_result() {
                 pending.push_batch(&batch.rows);
             } else {
                 emit_source_rows(&batch.rows, output)?;
             }
-            if pending.get_byte_size() < BATCH_BYTES {
-                Ok(())
-            } else {
-                emit_source_rows(&std::mem::take(pending).finish(), output)
-            }
+            if pending.get_byte_size() < BATCH_BYTES { Ok(()) } else { emit_pending_rows(pending, output) }
         })
     }
 
     /// Like [`Dataflow::push`] for columns. A `batch` with rows has the arity of the source, and no missing values.
     pub fn push_columns(&mut self, source_index: usize, timestamp: Timestamp, batch: &ColumnBatch) -> SqlResult<()> {
         self.push_input(source_index, timestamp, batch.get_errors(), |_, output| {
+            if !output.consumers.fused_columns.is_empty() {
+                return emit_source_rows(&batch.to_rows(), output);
+            }
             let diffs = batch.get_diffs();
             let list_changed_rows = || Vec::from_iter((0..diffs.len() as u32).filter(|row| diffs[*row as usize] != 0));
             let changed_rows = diffs.contains(&0).then(list_changed_rows);
@@ -208,9 +208,7 @@ impl Dataflow {
         if self.pending_input.1.is_empty() {
             return Ok(());
         }
-        self.push_input(self.pending_input.0, self.step.timestamp, &[], |pending, output| {
-            emit_source_rows(&std::mem::take(pending).finish(), output)
-        })
+        self.push_input(self.pending_input.0, self.step.timestamp, &[], emit_pending_rows)
     }
 
     /// Completes `timestamp` and returns the changes of the result, with one entry per row in no
@@ -305,6 +303,11 @@ impl Dataflow {
     pub fn set_collection(&self, collection: CollectionId) {
         self.memory.set_collection(collection);
     }
+}
+
+fn emit_pending_rows(pending: &mut RowBatchBuilder, output: &mut Output) -> SqlResult<()> {
+    let rows = std::mem::take(pending);
+    output.decode_and_emit(rows.iter().filter(|(_, diff)| *diff != 0), rows.len())
 }
 
 fn emit_source_rows(rows: &RowBatch, output: &mut Output) -> SqlResult<()> {

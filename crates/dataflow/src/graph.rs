@@ -11,6 +11,7 @@
 //! Each batch that crosses an edge is [charged](tidemark_repr::work), so a step can be suspended or cancelled between
 //! any two. An operator charges only for loops that may emit nothing.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -20,7 +21,7 @@ use tidemark_repr::limits::RowCount;
 use tidemark_repr::memory::MemoryAccount;
 use tidemark_repr::work::{charge_rows, charge_work, estimate_row_work};
 use tidemark_repr::{
-    Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp, WorkingSet,
+    Datum, Datums, Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp, WorkingSet,
 };
 
 use crate::result::ResultRows;
@@ -78,6 +79,12 @@ pub(crate) trait Operator: Send {
     /// Lists the columns of the input `port` that the operator reads, given the needed output columns.
     fn list_input_columns(&self, port: usize, is_needed: &[bool]) -> Vec<usize>;
 
+    /// Returns the port and the input column of which the output `column` is the only copy, if the operator does not
+    /// read that column otherwise. It is called before the needed columns are set.
+    fn find_copied_column(&self, _column: usize) -> Option<(usize, usize)> {
+        None
+    }
+
     /// Emits the rest of the step's output.
     fn flush_step(&mut self, _output: &mut Output) -> SqlResult<()> {
         Ok(())
@@ -118,13 +125,20 @@ pub(crate) struct Consumers {
     pub edges: SmallVec<[Edge; 1]>,
     /// For each column, whether any of them reads it.
     pub is_needed: SmallVec<[bool; 16]>,
+    /// The runs of a source's columns that are passed as one value each. `builder::fusion` chooses them.
+    pub fused_columns: Vec<Range<usize>>,
     /// The size of the collection that they have received.
     row_count: RowCount,
 }
 
 impl Consumers {
     pub fn new(arity: usize) -> Self {
-        Self { edges: SmallVec::new(), is_needed: SmallVec::from_elem(false, arity), row_count: RowCount::default() }
+        Self {
+            edges: SmallVec::new(),
+            is_needed: SmallVec::from_elem(false, arity),
+            fused_columns: Vec::new(),
+            row_count: RowCount::default(),
+        }
     }
 }
 
@@ -203,7 +217,7 @@ impl Output<'_> {
 
     /// Returns whether the only consumer is the result, which needs encoded rows and no columns.
     pub fn is_result(&self) -> bool {
-        matches!(self.consumers.edges[..], [Edge::Result])
+        matches!(self.consumers.edges[..], [Edge::Result]) && self.step.rows.fused_columns.is_empty()
     }
 
     /// Passes any number of encoded `rows`, which have no zero diff, to every consumer.
@@ -227,7 +241,9 @@ impl Output<'_> {
         mut updates: impl Iterator<Item = (&'r RowRef, Diff)>,
         max_count: usize,
     ) -> SqlResult<()> {
-        while let Some(batch) = decode_batch(&mut updates, max_count, &self.consumers.is_needed) {
+        while let Some(batch) =
+            decode_batch(&mut updates, max_count, &self.consumers.is_needed, &self.consumers.fused_columns)
+        {
             self.emit_batch(&batch)?;
         }
         Ok(())
@@ -279,6 +295,7 @@ pub(crate) fn decode_batch<'a>(
     updates: &mut impl Iterator<Item = (&'a RowRef, Diff)>,
     max_count: usize,
     is_needed: &[bool],
+    fused_columns: &[Range<usize>],
 ) -> Option<ColumnBatch> {
     let (mut update, mut byte_count, capacity) = (Some(updates.next()?), 0, max_count.min(BATCH_ROWS));
     let (mut cursors, mut diffs) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
@@ -288,14 +305,30 @@ pub(crate) fn decode_batch<'a>(
         byte_count += row.as_bytes().len();
         update = if diffs.len() < BATCH_ROWS && byte_count < BATCH_BYTES { updates.next() } else { None };
     }
-    let decode_column = |is_needed: &bool| {
+    let decode_column = |(index, is_needed): (usize, &bool)| {
+        if let Some(run) = fused_columns.iter().find(|run| run.contains(&index)) {
+            return if index == run.start {
+                fuse_values(&mut cursors, run.len())
+            } else {
+                Column::new_null(cursors.len())
+            };
+        }
         if *is_needed {
             return Column::decode_values(&mut cursors);
         }
         cursors.iter_mut().for_each(|cursor| cursor.skip_columns(1));
         Column::new_null(cursors.len())
     };
-    Some(ColumnBatch::from_columns(is_needed.iter().map(decode_column).collect(), diffs))
+    Some(ColumnBatch::from_columns(is_needed.iter().enumerate().map(decode_column).collect(), diffs))
+}
+
+/// Consumes `value_count` values of each of `cursors`, and returns their encodings as one value.
+fn fuse_values(cursors: &mut [Datums<'_>], value_count: usize) -> Column {
+    Column::from_iter(cursors.iter_mut().map(|cursor| {
+        let (values, rest) = cursor.as_row().split_at(value_count);
+        *cursor = rest.iter();
+        Datum::Bytes(values.as_bytes())
+    }))
 }
 
 /// Forms batches from the single results of an operator whose state is encoded rows.

@@ -1,7 +1,9 @@
 //! The output rows of a step. They are encoded here, once.
 
+use std::ops::Range;
+
 use tidemark_columnar::{ColumnBatch, PackedRows};
-use tidemark_repr::{Diff, Row, RowBatch, RowBatchBuilder, SqlResult};
+use tidemark_repr::{Datum, Diff, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlResult};
 
 use crate::consolidation::take_consolidated;
 use crate::graph::{Limits, list_columns};
@@ -25,6 +27,8 @@ pub(crate) enum Repetition {
 #[derive(Default)]
 pub(crate) struct ResultRows {
     pub repetition: Repetition,
+    /// The runs of columns that arrive as one value each, in ascending order.
+    pub fused_columns: Vec<Range<usize>>,
     pub sink: Option<ChunkSink>,
     /// The output that `sink` has not received.
     rows: RowBatchBuilder,
@@ -33,8 +37,31 @@ pub(crate) struct ResultRows {
 }
 
 impl ResultRows {
+    fn encode_rows(&self, batch: &ColumnBatch) -> PackedRows {
+        let (columns, row_count, mut packer) = (batch.get_columns(), batch.get_row_count(), RowPacker::new());
+        if self.fused_columns.is_empty() {
+            return PackedRows::pack_columns(&list_columns(batch), row_count);
+        }
+        let mut rows = PackedRows::with_capacity(row_count, 2 * batch.count_encoded_bytes());
+        for row in 0..row_count {
+            let mut next_column = 0;
+            for run in &self.fused_columns {
+                columns[next_column..run.start].iter().for_each(|column| column.write_value(row, &mut packer));
+                match columns[run.start].get_datum(row) {
+                    Datum::Bytes(values) => packer.push_row(RowRef::from_bytes(values)),
+                    _ => packer.extend(run.clone().map(|_| Datum::Null)),
+                }
+                next_column = run.end;
+            }
+            columns[next_column..].iter().for_each(|column| column.write_value(row, &mut packer));
+            rows.push_concatenation(packer.as_row(), None);
+            packer.clear();
+        }
+        rows
+    }
+
     pub fn push_batch(&mut self, batch: &ColumnBatch, limits: &Limits) -> SqlResult<()> {
-        let rows = PackedRows::pack_columns(&list_columns(batch), batch.get_row_count());
+        let rows = self.encode_rows(batch);
         if self.rows.is_empty() {
             // Most entries have a header of two bytes.
             self.rows = RowBatchBuilder::with_capacity(rows.get_byte_size() + 2 * batch.get_row_count());

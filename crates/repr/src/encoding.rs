@@ -130,7 +130,7 @@ fn write_wide_numeric(value: Numeric<'_>, output: &mut Vec<u8>) {
     write_variable(WIDE_NUMERIC, value.to_string().as_bytes(), output);
 }
 
-/// The encoding in a row of an integer, or of a numeric with a 64-bit coefficient.
+/// The encoding in a row of an integer, a date, a timestamp, or a numeric with a 64-bit coefficient.
 #[derive(Clone, Copy, Debug)]
 pub struct EncodedNumber {
     /// Little-endian, with arbitrary bytes from `length` on.
@@ -161,6 +161,22 @@ impl EncodedNumber {
         let length = count_signed_bytes(coefficient);
         let header = u16::from_le_bytes([NUMERIC + length - 1, scale]);
         Self { bits: u128::from(coefficient as u64) << 16 | u128::from(header), length: 2 + length }
+    }
+
+    /// Encodes a date or a timestamp.
+    ///
+    /// # Panics
+    ///
+    /// For any other `datum`.
+    #[inline(always)]
+    pub fn from_datetime(datum: Datum<'_>) -> Self {
+        let (tag, value) = match datum {
+            Datum::Date(value) => (DATE, value.into()),
+            Datum::Timestamp(value) => (TIMESTAMP, value),
+            Datum::TimestampTz(value) => (TIMESTAMP_TZ, value),
+            _ => panic!("the datum is neither a date nor a timestamp"),
+        };
+        Self { bits: u128::from(value as u64) << 8 | u128::from(tag), length: 1 + PAYLOAD_LENGTHS[usize::from(tag)] }
     }
 
     /// Overwrites the first [`MAX_BYTES`](Self::MAX_BYTES) of `target`, and returns how many are the encoding.

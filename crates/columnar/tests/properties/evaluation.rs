@@ -4,7 +4,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use tidemark_columnar::{BatchEvaluator, ColumnBatch, Selection};
-use tidemark_expr::{Comparison, Function, Mfp, MfpEvaluator, ScalarExpr, resolve_function, resolve_operator};
+use tidemark_expr::{
+    CastContext, Comparison, Function, Mfp, MfpEvaluator, ScalarExpr, resolve_function, resolve_operator,
+};
 use tidemark_repr::limits::MAX_ROW_BYTES;
 use tidemark_repr::work::try_within_quota;
 use tidemark_repr::{Datum, Row, RowBatch, RowBatchBuilder, ScalarType, SqlError, SqlState, TimeZone};
@@ -58,19 +60,33 @@ fn generate_mfp(kinds: &[usize]) -> impl Strategy<Value = Mfp> + use<> {
     )
 }
 
+fn build_operation(symbol: &str, types: [ScalarType; 2], left: ScalarExpr, right: ScalarExpr) -> ScalarExpr {
+    match symbol {
+        "coalesce" => ScalarExpr::Coalesce(vec![right, left]),
+        "least" => {
+            ScalarExpr::new_if(ScalarExpr::new_comparison(Comparison::Lt, left.clone(), right.clone()), left, right)
+        }
+        "cast" => {
+            let other_type = if types[0].is_integer() { ScalarType::NUMERIC } else { ScalarType::Int8 };
+            let cast_value =
+                |value: ScalarExpr, from, to| value.cast(from, to, CastContext::Explicit, TimeZone::UTC).unwrap();
+            cast_value(cast_value(left, types[0], other_type), other_type, types[0])
+        }
+        _ => ScalarExpr::new_call(resolve_operator(symbol, &types, TimeZone::UTC).unwrap().function, vec![left, right]),
+    }
+}
+
 /// Generates arithmetic on rows of integers or of numerics. It can overflow and divide by zero.
 fn generate_arithmetic() -> impl Strategy<Value = (Mfp, RowBatch)> {
-    select(&[0, 0, 1, 4, 5, 6][..]).prop_flat_map(|kind| {
-        let types = [if kind <= 1 { ScalarType::Int8 } else { ScalarType::NUMERIC }; 2];
+    let integer_types = select(&[ScalarType::Int2, ScalarType::Int4, ScalarType::Int8][..]);
+    (select(&[0, 0, 1, 4, 5, 6][..]), integer_types).prop_flat_map(|(kind, integer_type)| {
+        let types = [if kind <= 1 { integer_type } else { ScalarType::NUMERIC }; 2];
         let generate_call = |column_count: usize| {
             let literal = generate_value(&[kind]).prop_map(ScalarExpr::Literal);
             let operand = prop_oneof![3 => (0..column_count).prop_map(ScalarExpr::Column), 1 => literal];
-            (select(&["+", "-", "*", "/"][..]), vec(operand, 2..4)).prop_map(move |(symbol, operands)| {
-                let function = resolve_operator(symbol, &types, TimeZone::UTC).unwrap().function;
-                operands
-                    .into_iter()
-                    .reduce(|left, right| ScalarExpr::new_call(function.clone(), vec![left, right]))
-                    .unwrap()
+            let symbol = select(&["+", "-", "*", "/", "%", "coalesce", "least", "cast"][..]);
+            (operand.clone(), vec((symbol, operand), 1..4)).prop_map(move |(first, operations)| {
+                operations.into_iter().fold(first, |left, (symbol, right)| build_operation(symbol, types, left, right))
             })
         };
         let expressions = Vec::from_iter((INPUT_ARITY..INPUT_ARITY + 3).map(generate_call));
@@ -130,6 +146,12 @@ proptest! {
     #[test]
     fn arithmetic_equals_that_on_rows((mfp, rows) in generate_arithmetic()) {
         compare_evaluators(&mfp, &rows, (rows.len() / 4..rows.len()).into());
+        // In a longer batch, some row nearly always needs the row evaluator.
+        let is_ordered = ScalarExpr::new_comparison(Comparison::LtEq, ScalarExpr::Column(0), ScalarExpr::Column(INPUT_ARITY));
+        let filtered = Mfp { predicates: vec![is_ordered], ..mfp };
+        for end in (2..rows.len()).take(8) {
+            compare_evaluators(&filtered, &rows, (end - 2..end).into());
+        }
     }
 }
 

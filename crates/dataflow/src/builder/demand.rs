@@ -12,6 +12,11 @@ impl GraphBuilder {
             let (earlier_nodes, later_nodes) = self.nodes.split_at_mut(node_index + 1);
             let Node { operator, consumers } = &mut earlier_nodes[node_index];
             mark_needed_columns(consumers, later_nodes, node_index + 1);
+            if matches!(consumers.edges[..], [Edge::Result]) {
+                self.fused_result_columns
+                    .iter()
+                    .for_each(|run| consumers.is_needed[run.start + 1..run.end].fill(false));
+            }
             operator.set_needed_columns(&consumers.is_needed);
         }
         self.inputs.iter_mut().for_each(|consumers| mark_needed_columns(consumers, &self.nodes, 0));

@@ -7,7 +7,10 @@
 //! they reach another join or several readers. Otherwise each level of a plan would multiply them.
 
 mod demand;
+mod fusion;
 mod join;
+
+use std::ops::Range;
 
 use tidemark_expr::{ContextValue, LocalId, Mfp, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, SqlError, SqlResult};
@@ -74,6 +77,7 @@ pub(crate) struct GraphBuilder {
     pub inputs: Vec<Consumers>,
     pub nodes: Vec<Node>,
     pub result_repetition: Repetition,
+    pub fused_result_columns: Vec<Range<usize>>,
     /// For each node, whether it can emit many more updates than net changes.
     is_redundant: Vec<bool>,
     /// The enclosing `Let` bindings, innermost last.
@@ -310,6 +314,9 @@ impl GraphBuilder {
         }
         let producer = self.materialize_stream(stream);
         self.add_edge(producer, Edge::Result);
+        if let Producer::Node(root_index) = producer {
+            self.fuse_copied_columns(root_index);
+        }
         self.propagate_demand();
     }
 

@@ -6,6 +6,7 @@ use tidemark_expr::Mfp;
 use tidemark_repr::{SqlResult, WorkingSet};
 
 use super::operands::{OperandEvaluator, Updates};
+use super::stateless::find_only_copy;
 use crate::graph::{Operator, Output};
 use crate::state::KeyTable;
 
@@ -30,6 +31,11 @@ pub(crate) trait KeyedOperator: Send + Sized + 'static {
 
     /// See [`Operator::set_needed_columns`].
     fn set_needed_columns(&mut self, _is_needed: &[bool]) {}
+
+    /// See [`Operator::find_copied_column`].
+    fn find_copied_column(&self, _column: usize) -> Option<(usize, usize)> {
+        None
+    }
 
     /// Extends `input`, which gives the columns of `port`, so that it gives the operands.
     fn project_operands(&self, port: usize, input: Mfp) -> Mfp;
@@ -104,6 +110,11 @@ impl<O: KeyedOperator> Operator for Keyed<O> {
         let operands =
             self.inputs.iter().enumerate().map(|(port, input)| self.operator.project_operands(port, input.clone()));
         self.operands = operands.map(OperandEvaluator::new).collect();
+    }
+
+    fn find_copied_column(&self, column: usize) -> Option<(usize, usize)> {
+        let (port, column) = self.operator.find_copied_column(column)?;
+        Some((port, find_only_copy(&self.inputs[port], column)?))
     }
 
     fn list_input_columns(&self, port: usize, _: &[bool]) -> Vec<usize> {

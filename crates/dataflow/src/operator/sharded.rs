@@ -261,6 +261,10 @@ impl<O: KeyedOperator> Operator for Sharded<O> {
         self.key_evaluators = self.merged.create_key_evaluators();
     }
 
+    fn find_copied_column(&self, column: usize) -> Option<(usize, usize)> {
+        self.merged.find_copied_column(column)
+    }
+
     fn list_input_columns(&self, port: usize, is_needed: &[bool]) -> Vec<usize> {
         self.merged.list_input_columns(port, is_needed)
     }

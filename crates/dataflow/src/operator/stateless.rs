@@ -21,6 +21,14 @@ pub(super) fn list_read_columns<'a>(expressions: impl IntoIterator<Item = &'a Sc
     Vec::from_iter(std::collections::BTreeSet::from_iter(expressions.into_iter().flat_map(ScalarExpr::list_columns)))
 }
 
+/// Returns the input column of which the output `column` of `mfp` is the only use.
+pub(super) fn find_only_copy(mfp: &Mfp, column: usize) -> Option<usize> {
+    let input_column = mfp.projection[column];
+    let is_unread = |scalar: &ScalarExpr| !scalar.list_columns().contains(&input_column);
+    let copy_count = mfp.projection.iter().filter(|other| **other == input_column).count();
+    (input_column < mfp.input_arity && copy_count == 1 && mfp.list_scalars().all(is_unread)).then_some(input_column)
+}
+
 /// Emits constant rows in the first step.
 pub(crate) struct Values {
     rows: Vec<Vec<ScalarExpr>>,
@@ -94,6 +102,10 @@ impl Operator for Consolidate {
         list_needed_columns(is_needed).collect()
     }
 
+    fn find_copied_column(&self, column: usize) -> Option<(usize, usize)> {
+        Some((0, column))
+    }
+
     fn flush_step(&mut self, output: &mut Output) -> SqlResult<()> {
         if self.updates.is_empty() {
             return Ok(());
@@ -137,6 +149,10 @@ impl Operator for Transform {
     fn list_working_set(&self, working_set: &mut WorkingSet) {
         self.evaluator.list_working_set(working_set);
         working_set.add_buffer(&self.omitted_columns);
+    }
+
+    fn find_copied_column(&self, column: usize) -> Option<(usize, usize)> {
+        Some((0, find_only_copy(self.evaluator.get_mfp(), column)?))
     }
 
     /// A computed column stays, because it can fail.

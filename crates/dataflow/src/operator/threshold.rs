@@ -44,6 +44,7 @@ impl KeyedOperator for Threshold {
         let mut emitter = RowEmitter::default();
         for changes in std::mem::take(&mut self.changes).chunks(BATCH_ROWS) {
             charge_rows(changes.len() / 4);
+            changes.iter().for_each(|change| groups.prefetch_entry(change.entry));
             for change in changes {
                 let Slot { key, value: group } = groups.get_slot_mut(change.entry);
                 let [previous_count, count] =
@@ -57,8 +58,10 @@ impl KeyedOperator for Threshold {
                 } else if count != previous_count {
                     emitter.emit_row(key, count - previous_count, output)?;
                 }
+                if group.finish_step() {
+                    groups.remove_entry(change.entry);
+                }
             }
-            groups.finish_changes(changes);
         }
         emitter.flush_rows(output)
     }

@@ -8,10 +8,12 @@
 //!
 //! Most groups have a few rows. Such a group is one sorted list, and its selected rows follow from their positions.
 
+use std::cmp::Ordering;
+
 use tidemark_columnar::PackedRows;
 use tidemark_expr::{ColumnOrder, Mfp, ScalarExpr};
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::short_bytes::{are_bytes_equal, compare_bytes};
+use tidemark_repr::short_bytes::compare_bytes;
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Arena, Diff, Row, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, prefetch_value};
 
@@ -196,14 +198,15 @@ impl TopK {
             |position: Diff, count: Diff| (position + count).clamp(start, end) - position.clamp(start, end);
         let (mut position, mut range, mut old_count) = (0, entries.get_end(), 0);
         for (stored_range, stored) in entries.iter() {
-            if are_bytes_equal(stored.bytes, bytes) {
-                (range, old_count) = (stored_range, stored.multiplicity);
-                break;
-            } else if compare_bytes(stored.bytes, bytes).is_gt() {
-                range = stored_range.start..stored_range.start;
-                break;
+            match compare_bytes(stored.bytes, bytes) {
+                Ordering::Less => {
+                    position += stored.multiplicity;
+                    continue;
+                }
+                Ordering::Equal => (range, old_count) = (stored_range, stored.multiplicity),
+                Ordering::Greater => range = stored_range.start..stored_range.start,
             }
-            position += stored.multiplicity;
+            break;
         }
         if self.is_monotonic && position >= end {
             return 0;
@@ -215,6 +218,9 @@ impl TopK {
         record_change(bytes, count_selected(position, multiplicity) - count_selected(position, old_count));
         let mut unselected_range = None;
         for (range, later) in entries.iter_from(offset) {
+            if !self.is_monotonic && position + old_count.min(multiplicity) >= end {
+                break;
+            }
             let [before, after] =
                 [old_count, multiplicity].map(|count| count_selected(position + count, later.multiplicity));
             record_change(later.bytes, after - before);

@@ -11,10 +11,17 @@ pub(crate) struct Group {
     pub row_count: Diff,
     /// Whether the group has a [`GroupChange`] in this step.
     is_changed: bool,
-    /// Whether the group stays when it has no rows.
-    pub is_permanent: bool,
     /// `None` if all rows have the encoding of the slot's key.
     pub encodings: Option<Box<EqualRows>>,
+}
+
+impl Group {
+    /// Ends the step of a changed group, and returns whether it is empty.
+    #[inline(always)]
+    pub fn finish_step(&mut self) -> bool {
+        self.is_changed = false;
+        self.row_count == 0 && self.encodings.as_deref().is_none_or(EqualRows::is_empty)
+    }
 }
 
 /// A group that has received updates in this step.
@@ -37,18 +44,6 @@ impl<C: Clone> KeyTable<Group, C> {
                 count_encoding(slot, lookups.keys.get_row(row), diff);
             }
             slot.value.row_count += diff;
-        }
-    }
-
-    /// Ends the step for the groups of `changes`, and removes the empty ones.
-    pub fn finish_changes(&mut self, changes: &[GroupChange]) {
-        for change in changes {
-            let group = &mut self.get_slot_mut(change.entry).value;
-            group.is_changed = false;
-            if group.row_count == 0 && !group.is_permanent && group.encodings.as_deref().is_none_or(EqualRows::is_empty)
-            {
-                self.remove_entry(change.entry);
-            }
         }
     }
 }

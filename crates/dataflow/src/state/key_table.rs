@@ -92,10 +92,10 @@ impl<V: Default, C: Clone> KeyTable<V, C> {
     pub fn merge_shards(&mut self, shards: Vec<Self>) {
         self.resize_buckets(self.get_entry_count() + shards.iter().map(Self::get_entry_count).sum::<usize>());
         for shard in shards {
-            let old_length = self.slots.len() as u32;
-            let offset = self.slots.append_pages(shard.slots, |_| Slot::default()) as u32;
+            let first_unused = self.slots.get_next_index();
+            let offset = self.slots.append_pages(shard.slots, |_| Slot::default());
             self.cells.append_pages(shard.cells, |index| self.empty_cells[index].clone());
-            self.free_slots.extend(old_length..offset);
+            self.free_slots.extend(first_unused..offset.saturating_sub(1));
             self.insert_buckets(shard.buckets, offset);
             self.free_slots.extend(shard.free_slots.iter().map(|slot_index| slot_index + offset));
         }
@@ -173,9 +173,10 @@ impl<V: Default, C: Clone> KeyTable<V, C> {
             return self.buckets[position];
         }
         let slot_index = self.free_slots.pop().unwrap_or_else(|| {
+            let slot_index = self.slots.get_next_index();
             self.slots.push_record(|_| Slot::default());
             self.cells.push_record(|index| self.empty_cells[index].clone());
-            (self.slots.len() - 1) as u32
+            slot_index
         });
         let entry = EntryId { hash, slot_index };
         self.get_slot_mut(entry).key = key.to_row();
@@ -207,13 +208,13 @@ impl<V: Default, C: Clone> KeyTable<V, C> {
 
     #[inline(always)]
     pub fn get_slot(&self, entry: EntryId) -> &Slot<V> {
-        &self.slots.get_record(entry.slot_index)[0]
+        self.slots.get_element(entry.slot_index)
     }
 
     /// The caller must not change the key.
     #[inline(always)]
     pub fn get_slot_mut(&mut self, entry: EntryId) -> &mut Slot<V> {
-        &mut self.slots.get_record_mut(entry.slot_index)[0]
+        self.slots.get_element_mut(entry.slot_index)
     }
 
     #[inline(always)]
@@ -271,8 +272,8 @@ impl<V: Default, C: Clone> KeyTable<V, C> {
             charge_rows(1);
             let old_cells = self.cells.get_record_mut(bucket.slot_index);
             cells.push_record(|index| std::mem::replace(&mut old_cells[index], self.empty_cells[index].clone()));
-            slots.push_record(|index| std::mem::take(&mut self.slots.get_record_mut(bucket.slot_index)[index]));
-            bucket.slot_index = (slots.len() - 1) as u32;
+            let old_index = std::mem::replace(&mut bucket.slot_index, slots.get_next_index());
+            slots.push_record(|_| std::mem::take(self.slots.get_element_mut(old_index)));
         }
         (self.slots, self.cells, self.free_slots) = (slots, cells, Vec::new());
         self.resize_buckets(self.get_entry_count());

@@ -9,7 +9,7 @@ use tidemark_repr::memory::ALLOCATION_TAG_BYTES;
 use tidemark_repr::short_bytes::{copy_bytes, load_word};
 use tidemark_repr::{Diff, prefetch_value};
 
-const INLINE_BYTES: usize = 21;
+pub(super) const INLINE_BYTES: usize = 21;
 const LONG_HEADER_FLAG: u8 = 0x80;
 /// The bounds on the linear search and on the bytes that an update moves. A few entries may have any size.
 pub(super) const MAX_ENTRY_COUNT: usize = 16;
@@ -104,7 +104,9 @@ impl PackedEntries {
     #[inline(always)]
     pub fn prefetch_entries(&self) {
         if let Self::Heap { .. } = self {
-            prefetch_value(self.as_bytes());
+            let (first, rest) = self.as_bytes().split_at(self.as_bytes().len().min(MAX_BYTES / 4));
+            prefetch_value(first);
+            prefetch_value(rest);
         }
     }
 
@@ -167,7 +169,7 @@ impl PackedEntries {
     fn resize_buffer(&mut self, new_count: u8, new_length: usize) -> &mut [u8] {
         let capacity = if let Self::Heap { buffer, .. } = self { buffer.len() } else { INLINE_BYTES };
         if new_length > capacity {
-            self.grow_buffer(new_length + if new_count > 2 { new_length / 4 } else { 0 });
+            self.grow_buffer(new_length + if new_count > 2 { new_length.min(MAX_BYTES) / 2 } else { 0 });
         }
         match self {
             Self::Inline { entry_count, length, buffer } => {

@@ -12,7 +12,7 @@ use tidemark_repr::short_bytes::are_bytes_equal;
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Diff, RowRef, prefetch_value};
 
-use super::packed_entries::{MAX_ENTRY_COUNT, PackedEntries, PackedEntry};
+use super::packed_entries::{INLINE_BYTES, MAX_ENTRY_COUNT, PackedEntries, PackedEntry};
 use super::shorten_hash;
 
 /// How many buckets ahead a scan prefetches.
@@ -24,7 +24,8 @@ pub(crate) enum RowMultiset {
     Table(Table),
 }
 
-/// It has between a quarter of a row and two rows per bucket. It is packed to leave room for the tag of its enum.
+/// It has between an eighth of a row and one row per bucket, or two short ones.
+/// It is packed to leave room for the tag of its enum.
 #[repr(C, packed(4))]
 pub(crate) struct Table {
     row_count: u32,
@@ -88,15 +89,24 @@ impl RowMultiset {
         self.get_row_count() == 0
     }
 
-    /// Starts loading the list or the bucket of `row`. Returns the bucket, whose entries can need a further load.
+    /// Starts loading the list or the bucket of `row`, and returns the index of that bucket.
     #[inline(always)]
-    pub fn prefetch_row(&self, row: &RowRef) -> Option<&PackedEntries> {
+    pub fn prefetch_row(&self, row: &RowRef) -> usize {
         let Self::Table(table) = self else {
             self.prefetch_all_rows();
-            return None;
+            return 0;
         };
-        let buckets = table.get_buckets();
-        Some(&buckets[find_bucket(row.as_bytes(), buckets.len())]).inspect(|bucket| prefetch_value(*bucket))
+        let bucket_index = find_bucket(row.as_bytes(), table.get_buckets().len());
+        prefetch_value(&table.get_buckets()[bucket_index]);
+        bucket_index
+    }
+
+    /// Starts loading the entries of a bucket that is in the cache.
+    #[inline(always)]
+    pub fn prefetch_bucket_entries(&self, bucket_index: usize) {
+        if let Self::Table(table) = self {
+            table.get_buckets().get(bucket_index).inspect(|bucket| bucket.prefetch_entries());
+        }
     }
 
     /// Starts loading the rows of a small multiset.
@@ -111,6 +121,7 @@ impl RowMultiset {
     #[inline]
     pub fn update_row(&mut self, row: &RowRef, diff: Diff, match_count: Diff) {
         let update = PackedEntry { bytes: row.as_bytes(), multiplicity: diff, match_count };
+        let max_load = if update.bytes.len() < INLINE_BYTES / 3 { 2 } else { 1 };
         let needs_resize = match self {
             Self::List(entries) => update_list(entries, update) > 0 && entries.is_too_long(),
             Self::Table(table) => {
@@ -118,20 +129,21 @@ impl RowMultiset {
                 let change = update_list(&mut buckets[find_bucket(update.bytes, bucket_count)], update);
                 table.row_count =
                     table.row_count.checked_add_signed(change).expect("a key has fewer than u32::MAX rows");
-                !(bucket_count.div_ceil(4)..=2 * bucket_count).contains(&(table.row_count as usize))
+                !(bucket_count.div_ceil(8)..=max_load * bucket_count).contains(&(table.row_count as usize))
             }
         };
         if needs_resize {
-            self.resize_table();
+            self.resize_table(max_load);
         }
     }
 
+    /// Chooses the number of buckets that gives a third of `max_load` rows per bucket.
     #[cold]
-    fn resize_table(&mut self) {
+    fn resize_table(&mut self, max_load: usize) {
         let (mut previous, row_count);
         (row_count, previous) = (self.get_row_count(), std::mem::take(self));
         if row_count > MAX_ENTRY_COUNT / 4 || matches!(previous, Self::List(_)) {
-            let buckets = (0..row_count * 3 / 2).map(|_| PackedEntries::default()).collect();
+            let buckets = (0..row_count * 3 / max_load).map(|_| PackedEntries::default()).collect();
             *self = Self::Table(Table { row_count: row_count as u32, buckets });
         }
         let (sources, targets) = (previous.get_buckets_mut(), self.get_buckets_mut());
@@ -142,7 +154,13 @@ impl RowMultiset {
                 prefetch_value(&targets[find_bucket(entry.bytes, targets.len())]);
             }
             for source in sources.iter_mut().map(std::mem::take) {
-                source.iter().for_each(|(_, entry)| targets[find_bucket(entry.bytes, targets.len())].push_entry(entry));
+                let only_entry = source.iter().next().filter(|_| source.get_entry_count() == 1);
+                match only_entry.map(|(_, entry)| find_bucket(entry.bytes, targets.len())) {
+                    Some(index) if targets[index].get_entry_count() == 0 => targets[index] = source,
+                    _ => source
+                        .iter()
+                        .for_each(|(_, entry)| targets[find_bucket(entry.bytes, targets.len())].push_entry(entry)),
+                }
             }
         }
     }

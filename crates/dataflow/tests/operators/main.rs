@@ -1,5 +1,6 @@
 //! Every operator against naive recomputation, under random insertions and deletions on skewed keys.
 
+mod batches;
 mod group_keys;
 mod harness;
 mod limits;

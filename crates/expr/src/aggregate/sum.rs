@@ -142,6 +142,16 @@ impl Bins {
         (self.list_occupied().map(widen).sum(), u32::from(scale) * power)
     }
 
+    /// Returns a sum of decimals, unless it needs large numbers.
+    fn combine_narrow_decimals(&self) -> Option<Numeric<'static>> {
+        let scale = self.list_occupied().map(|bin| bin.index).max()?;
+        let total = self.list_occupied().try_fold(0i128, |total, bin| {
+            let widened = bin.total.checked_mul(10i128.checked_pow((scale - bin.index).into())?)?;
+            total.checked_add(widened).filter(|_| bin.overflow == BigInt::ZERO)
+        })?;
+        Numeric::from_parts(total, scale.try_into().ok()?).filter(|total| !total.is_nan())
+    }
+
     /// Returns the integer and the binary exponent of a sum of floats raised to `power`.
     fn combine_floats(&self, power: usize) -> (BigInt, i64) {
         let lowest = self.list_occupied().map(|bin| bin.index).min().unwrap_or(0);
@@ -172,6 +182,7 @@ impl Bins {
             }
             (ScalarType::Int8, _) => check_integer(self.combine_decimals(1).0.to_i64(), result_type)?,
             (_, Some(_)) => Numeric::NAN.into(),
+            (_, None) if let Some(total) = self.combine_narrow_decimals() => total.into(),
             (_, None) => {
                 let (coefficient, scale) = self.combine_decimals(1);
                 Numeric::from_big(&coefficient, scale, arena)?.into()

@@ -10,10 +10,12 @@
 
 mod emitter;
 mod layout;
+mod prefetcher;
 mod residual;
 
 use emitter::{Emitter, Update, depends_on_match};
 use layout::SideLayout;
+use prefetcher::RowPrefetcher;
 use residual::Residual;
 use tidemark_columnar::PackedRows;
 use tidemark_expr::{JoinKey, JoinKind, Mfp, ScalarExpr};
@@ -23,7 +25,7 @@ use super::keyed::{KeyedOperator, Table};
 use super::operands::Updates;
 use crate::consolidation::take_consolidated;
 use crate::graph::{ColumnList, Output, decode_batch, list_columns};
-use crate::state::{EntryId, RowMultiset, Slot};
+use crate::state::{RowMultiset, Slot};
 
 const LEFT: usize = 0;
 const RIGHT: usize = 1;
@@ -99,17 +101,6 @@ impl Join {
     }
 }
 
-/// Starts loading what the updates of `side` with `payloads` read behind their `entries`.
-fn prefetch_rows(table: &Table<Join>, entries: &[EntryId], side: usize, payloads: &PackedRows) {
-    let mut buckets = Vec::with_capacity(entries.len());
-    for (entry, payload) in entries.iter().zip(payloads.iter()) {
-        let sides = &table.get_slot(*entry).value;
-        buckets.extend(sides[side].prefetch_row(payload));
-        sides[1 - side].prefetch_all_rows();
-    }
-    buckets.iter().for_each(|bucket| bucket.prefetch_entries());
-}
-
 /// Joins `update` with all `partners`, and stores it in `own_rows`.
 #[inline(always)]
 fn join_by_key(
@@ -148,6 +139,16 @@ impl KeyedOperator for Join {
         self.residual = has_residual.then(|| Box::new(Residual::new(&self.residual_predicates, &self.layouts)));
     }
 
+    fn find_copied_column(&self, column: usize) -> Option<(usize, usize)> {
+        let side = usize::from(column >= self.layouts[LEFT].arity);
+        let input_column = column - side * self.layouts[LEFT].arity;
+        let reads_column =
+            |scalars: &[ScalarExpr], column| scalars.iter().any(|scalar| scalar.list_columns().contains(&column));
+        let is_read =
+            reads_column(&self.layouts[side].key, input_column) || reads_column(&self.residual_predicates, column);
+        (!is_read).then_some((side, input_column))
+    }
+
     fn project_operands(&self, side: usize, input: Mfp) -> Mfp {
         let SideLayout { arity, key, payload_arity, stored_columns } = &self.layouts[side];
         let payload = stored_columns[..*payload_arity].iter().flatten().copied();
@@ -164,15 +165,17 @@ impl KeyedOperator for Join {
         let (key_columns, payload_columns) = updates.columns.split_at(self.get_key_arity());
         let lookups = table.find_or_insert_keys(key_columns, updates.diffs.len());
         let payloads = PackedRows::pack_columns(payload_columns, updates.diffs.len());
-        prefetch_rows(table, &lookups.entries, side, &payloads);
+        let mut prefetcher = RowPrefetcher::new(&lookups.entries, &payloads, side, table);
         let rejects_nulls = |index: &usize| key_columns[*index].has_nulls() && !self.nulls_equal[*index];
         let nullable_keys =
             ColumnList::from_iter((0..key_columns.len()).filter(rejects_nulls).map(|index| key_columns[index]));
         let (mut emitter, mut packer) =
             (Emitter::new(self.kind, side, &self.layouts, updates, output), RowPacker::new());
+        let mut has_empty_sides = !nullable_keys.is_empty() || self.residual.is_some();
         // The matches of partners change after a run of updates with one key, such as the replacement of a row.
         let mut was_empty_before_run = None;
         for (index, (row, &diff)) in payloads.iter().zip(updates.diffs).enumerate() {
+            prefetcher.advance(table);
             let Slot { key, value: [left, right] } = table.get_slot_mut(lookups.entries[index]);
             let (own_rows, partners) = if side == LEFT { (left, right) } else { (right, left) };
             let mut update = Update { index, row, key, diff };
@@ -184,6 +187,7 @@ impl KeyedOperator for Join {
                 packer.clear();
                 [lookups.keys.get_row(index), row].into_iter().for_each(|part| packer.push_row(part));
                 self.deferred[side].push(packer.as_row(), diff);
+                has_empty_sides |= partners.is_empty();
                 continue;
             }
             if lookups.has_other_encodings
@@ -197,6 +201,7 @@ impl KeyedOperator for Join {
             let Some(residual) = &mut self.residual else {
                 let was_empty = was_empty_before_run.take().unwrap_or(own_rows.is_empty());
                 join_by_key(update, own_rows, partners, &mut emitter)?;
+                has_empty_sides |= own_rows.is_empty();
                 if !depends_on_match(self.kind, 1 - side) || was_empty == own_rows.is_empty() {
                     continue;
                 }
@@ -212,7 +217,9 @@ impl KeyedOperator for Join {
             emitter.emit_single_row(update, match_count != 0)?;
             own_rows.update_row(update.row, diff, if depends_on_match(self.kind, side) { match_count } else { 0 });
         }
-        table.remove_unused(&lookups.entries, |[left, right]| left.is_empty() && right.is_empty());
+        if has_empty_sides {
+            table.remove_unused(&lookups.entries, |[left, right]| left.is_empty() && right.is_empty());
+        }
         emitter.flush_rows()
     }
 
@@ -226,7 +233,7 @@ impl KeyedOperator for Join {
             let mut ordered_rows =
                 rows.iter().filter(|(_, diff)| *diff > 0).chain(rows.iter().filter(|(_, diff)| *diff < 0));
             let is_needed = vec![true; self.layouts[side].count_operands()];
-            while let Some(batch) = decode_batch(&mut ordered_rows, rows.len(), &is_needed) {
+            while let Some(batch) = decode_batch(&mut ordered_rows, rows.len(), &is_needed, &[]) {
                 tidemark_repr::work::charge_rows(batch.get_row_count());
                 self.apply_updates(
                     side,

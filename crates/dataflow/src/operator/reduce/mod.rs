@@ -7,8 +7,6 @@ mod accumulators;
 mod output;
 mod results;
 
-use std::collections::BTreeMap;
-
 use accumulators::{AccumulatorInput, Cell, Groups, append_operands};
 use output::GroupRows;
 use results::{AggregateResult, Values, is_cheap_to_finish};
@@ -20,7 +18,7 @@ use tidemark_repr::{Arena, Diff, Row, SqlResult, WorkingSet};
 use super::keyed::KeyedOperator;
 use super::operands::Updates;
 use crate::graph::{BATCH_BYTES, BATCH_ROWS, Output};
-use crate::state::{Group, GroupChange, Slot};
+use crate::state::{Group, GroupChange};
 
 /// `GROUP BY` with aggregates.
 pub(crate) struct Reduce {
@@ -90,44 +88,40 @@ impl Reduce {
         self.is_present(change.previous_row_count) && !self.is_first_step
     }
 
-    /// Refreshes the stored results of as many of `changes` as fit one batch, and returns their number.
-    fn prepare_batch(&mut self, changes: &[GroupChange], groups: &mut Groups, output: &Output) -> SqlResult<usize> {
+    /// Emits as many of `changes` as fit one batch, and returns their number.
+    fn emit_batch(&mut self, changes: &[GroupChange], groups: &mut Groups, output: &mut Output) -> SqlResult<usize> {
+        let mut rows = GroupRows::with_capacity(changes.len());
+        let (mut present_entries, mut unused_entries) = (Vec::with_capacity(changes.len()), Vec::new());
+        let (mut row_counts, mut current_counts) =
+            (Vec::with_capacity(2 * changes.len()), Vec::with_capacity(changes.len()));
         let (mut byte_count, mut arena) = (0, Arena::new());
-        for (index, change) in changes.iter().enumerate() {
-            if index == BATCH_ROWS / 2 || byte_count >= BATCH_BYTES {
-                return Ok(index);
+        for change in changes {
+            let slot = groups.get_slot_mut(change.entry);
+            let presence @ [was_present, is_present] =
+                [self.was_present(change), self.is_present(slot.value.row_count)];
+            byte_count += rows.push_group(slot, presence);
+            if was_present {
+                row_counts.push(change.previous_row_count);
             }
-            let slot = groups.get_slot(change.entry);
-            byte_count += slot.key.get_heap_size();
+            if is_present {
+                current_counts.push(slot.value.row_count);
+                present_entries.push(change.entry);
+            }
+            if slot.value.finish_step() && !is_present {
+                unused_entries.push(change.entry);
+            }
             if self.stored_result_count > 0 {
-                let presence = [self.was_present(change), self.is_present(slot.value.row_count)];
                 for result in self.results.iter_mut().flatten() {
                     byte_count += result.refresh_stored(change.entry, presence, groups, &mut arena);
                     output.check_limits(0)?;
                 }
             }
+            if byte_count >= BATCH_BYTES {
+                break;
+            }
         }
-        Ok(changes.len())
-    }
-
-    fn emit_batch(&mut self, changes: &[GroupChange], groups: &mut Groups, output: &mut Output) -> SqlResult<()> {
-        let mut row_counts = Vec::with_capacity(2 * changes.len());
-        row_counts
-            .extend(changes.iter().filter(|change| self.was_present(change)).map(|change| change.previous_row_count));
-        let (previous_count, mut previous_indexes) = (row_counts.len(), 0..);
-        let mut present_entries = Vec::with_capacity(changes.len());
-        let row_indexes = Vec::from_iter(changes.iter().map(|change| {
-            let row_count = groups.get_slot(change.entry).value.row_count;
-            let current_index = self.is_present(row_count).then(|| {
-                present_entries.push(change.entry);
-                row_counts.push(row_count);
-                row_counts.len() as u32 - 1
-            });
-            [if self.was_present(change) { previous_indexes.next() } else { None }, current_index]
-        }));
-        let columns = Vec::with_capacity(self.group_key.len() + self.results.len());
-        let mut rows = GroupRows { row_indexes, columns, errors: BTreeMap::new() };
-        self.decode_keys(changes, row_counts.len(), groups, &mut rows);
+        let (group_count, previous_count) = (rows.get_group_count(), row_counts.len());
+        row_counts.extend(current_counts);
         for result in &mut self.results {
             rows.push_column(match result {
                 Some(result) => result.take_values(previous_count, &present_entries, groups),
@@ -135,27 +129,9 @@ impl Reduce {
             });
             output.check_limits(0)?;
         }
-        groups.finish_changes(changes);
-        rows.emit_changes(output)
-    }
-
-    /// Adds the key columns to the `row_count` `rows` of `changes`.
-    fn decode_keys(&self, changes: &[GroupChange], row_count: usize, groups: &mut Groups, rows: &mut GroupRows) {
-        let mut other_keys = Vec::<(u32, Row)>::new();
-        for (change, indexes) in changes.iter().zip(&rows.row_indexes) {
-            if let Slot { key, value: Group { encodings: Some(encodings), .. } } = groups.get_slot_mut(change.entry) {
-                let keys = encodings.replace_emitted(key, indexes[0].is_some().into(), indexes[1].is_some().into());
-                other_keys
-                    .extend(indexes.iter().flatten().copied().zip(keys.into_iter().flatten().map(|(key, _)| key)));
-            }
-        }
-        let mut cursors = vec![tidemark_repr::RowRef::from_bytes(&[]).iter(); row_count];
-        for (change, indexes) in changes.iter().zip(&rows.row_indexes) {
-            let key = &*groups.get_slot(change.entry).key;
-            indexes.iter().flatten().for_each(|index| cursors[*index as usize] = key.iter());
-        }
-        other_keys.iter().for_each(|(index, key)| cursors[*index as usize] = key.iter());
-        rows.columns.extend(self.group_key.iter().map(|_| Column::decode_values(&mut cursors)));
+        unused_entries.into_iter().for_each(|entry| groups.remove_entry(entry));
+        charge_rows(group_count);
+        rows.emit_changes(self.group_key.len(), output).map(|()| group_count)
     }
 }
 
@@ -206,18 +182,15 @@ impl KeyedOperator for Reduce {
         if self.is_first_step && self.group_key.is_empty() {
             let lookups = groups.find_or_insert_keys(&[], 1);
             groups.count_rows(&lookups, &[0], &mut self.changes);
-            groups.get_slot_mut(lookups.entries[0]).value.is_permanent = true;
         }
         let changes = std::mem::take(&mut self.changes);
         let mut rest = &changes[..];
         while !rest.is_empty() {
+            let batch = &rest[..rest.len().min(BATCH_ROWS / 2)];
             if changes.len() > BATCH_ROWS {
-                rest.iter().take(BATCH_ROWS / 2).for_each(|change| groups.prefetch_entry(change.entry));
+                batch.iter().for_each(|change| groups.prefetch_entry(change.entry));
             }
-            let batch;
-            (batch, rest) = rest.split_at(self.prepare_batch(rest, groups, output)?);
-            charge_rows(batch.len());
-            self.emit_batch(batch, groups, output)?;
+            rest = &rest[self.emit_batch(batch, groups, output)?..];
         }
         self.is_first_step = false;
         Ok(())
