@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use tidemark_repr::{
-    Arena, Datum, DatumBuffer, Datums, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, UpdateBatch, WorkingSet,
+    Arena, Datum, DatumBuffer, Datums, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, UpdateBatch,
 };
 
 use crate::{Mfp, ScalarExpr};
@@ -69,21 +69,6 @@ impl MfpEvaluator {
     /// Returns the description.
     pub fn get_mfp(&self) -> &Mfp {
         &self.program.mfp
-    }
-
-    /// Adds the heap memory that each evaluation uses to `working_set`.
-    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
-        let Program { mfp, stages, outputs, .. } = &self.program;
-        for stage in stages {
-            working_set.add_value(stage);
-            working_set.add_buffer(&stage.decoded);
-            working_set.add_buffer(&stage.mapped);
-        }
-        let predicates = stages.iter().filter_map(|stage| stage.predicate.as_ref());
-        predicates.chain(&mfp.expressions).for_each(|scalar| scalar.list_working_set(working_set));
-        working_set.add_buffer(outputs);
-        self.columns.list_working_set(working_set);
-        self.output.list_working_set(working_set);
     }
 
     /// Transforms `row`. Returns `None` if a predicate rejects it.

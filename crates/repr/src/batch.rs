@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::{read_varint, write_varint};
 use crate::shared_bytes::deserialize_shared;
 use crate::short_bytes::{append_bytes, are_bytes_equal};
-use crate::{Diff, Row, RowRef, SqlError, Timestamp, WorkingSet};
+use crate::{Diff, Row, RowRef, SqlError, Timestamp};
 
 /// An immutable sequence of `(row, diff)` entries.
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -284,11 +284,6 @@ impl RowBatchBuilder {
 
     fn into_batch(self) -> RowBatch {
         RowBatch { entry_count: self.entry_count, bytes: self.bytes.into_boxed_slice().into() }
-    }
-
-    /// Adds the buffer to `working_set`.
-    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
-        working_set.add_buffer(&self.bytes);
     }
 }
 

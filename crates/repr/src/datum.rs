@@ -6,7 +6,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use crate::limits::{MAX_EVALUATION_BYTES, check_size};
-use crate::{Interval, Numeric, RowPacker, RowRef, SqlResult, WorkingSet, jsonb, key};
+use crate::{Interval, Numeric, RowPacker, RowRef, SqlResult, jsonb, key};
 
 /// One SQL value, borrowed from a row or an [`Arena`].
 ///
@@ -323,10 +323,5 @@ impl DatumBuffer {
         datums.clear();
         // Collecting a vector's own iterator reuses its allocation.
         self.0 = datums.into_iter().map(|_| Datum::Null).collect();
-    }
-
-    /// Adds the buffer to `working_set`.
-    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
-        working_set.add_buffer(&self.0);
     }
 }

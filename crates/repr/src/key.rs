@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::write_prefix;
 use crate::short_bytes::append_bytes;
 use crate::small_bytes::{SmallBytes, compare_through_deref};
-use crate::{Datum, RowRef, WorkingSet, jsonb};
+use crate::{Datum, RowRef, jsonb};
 
 const SEQUENCE_END: u8 = 0;
 /// The tag of the integer 0. Other integers add or subtract their length in bytes.
@@ -177,11 +177,6 @@ impl KeyPacker {
         let key = Key::from_bytes(&self.0);
         self.clear();
         key
-    }
-
-    /// Adds the buffer to `working_set`.
-    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
-        working_set.add_buffer(&self.0);
     }
 }
 

@@ -132,11 +132,6 @@ impl<T: TableEntry> PrefetchableTable<T> {
     pub fn take_entries(&mut self) -> impl ExactSizeIterator<Item = T> + use<T> {
         std::mem::take(&mut *self.table).into_iter()
     }
-
-    /// Iterates over the entries. Their keys must not change.
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.table.iter_mut()
-    }
 }
 
 impl<T: TableEntry + Clone> Clone for PrefetchableTable<T> {

@@ -17,7 +17,7 @@ use crate::encoding::{
 use crate::limits::{MAX_ROW_BYTES, check_size};
 use crate::short_bytes::{append_bytes, are_bytes_equal};
 use crate::small_bytes::{SmallBytes, compare_through_deref};
-use crate::{Datum, SqlError, SqlResult, WorkingSet};
+use crate::{Datum, SqlError, SqlResult};
 
 /// A borrowed row.
 #[derive(Eq, PartialOrd, Ord)]
@@ -375,10 +375,5 @@ impl RowPacker {
         let row = self.as_row().to_row();
         self.clear();
         row
-    }
-
-    /// Adds the buffer to `working_set`.
-    pub fn list_working_set(&self, working_set: &mut WorkingSet) {
-        working_set.add_buffer(&self.0);
     }
 }
