@@ -24,3 +24,5 @@ them, but that cost is not amortized in bytes: a few large rows beside many smal
 
 **Cost.** The main job needs 8 % more CPU time on the servers and 11 % less memory, measured together with other fixes (docs/benchmarks.md).
 Earlier runs of this setting alone ([plan-invalidation](../decisions/plan-invalidation.md)) had 10 % more on compute workers.
+
+**Later.** Compute workers promote their almost fully resident ranges themselves ([columnar-operators](../decisions/columnar-operators.md#options)).

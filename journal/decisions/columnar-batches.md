@@ -5,7 +5,7 @@
 Views cost 18 µs per change against a roofline of 1.2 µs. Their profile is flat, because every operator decodes its input rows and encodes its output rows. A prototype with typed
 columns gave the same outputs for 450 views in 5.0 µs. It had only `i64` values, a sentinel for NULL, a fixed dictionary for text, fixed plans, and no errors or work quotas.
 
-The crate `columnar` has the general form of its batches. No server code uses it yet, so none of that gain is in the product. The last section has the order of the move.
+The crate `columnar` has the general form of its batches. The last section has the order of the move, and [the operators' entry](columnar-operators.md) has what steps 1b, 1c, 1e, 2b to 2e and 4 gained.
 
 ## Measurements
 
