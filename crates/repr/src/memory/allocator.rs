@@ -187,6 +187,17 @@ unsafe fn allocate_tagged(
     pointer
 }
 
+/// Returns `pointer` as one to its whole block.
+///
+/// The compiler knows the size that the caller of the global allocator has requested. Where it inlines the release of
+/// an allocation and not its creation, it treats an access to the tag as out of bounds, and deletes the code around it.
+#[inline(always)]
+fn widen_to_block(mut pointer: *mut u8) -> *mut u8 {
+    // SAFETY: the template has no instruction.
+    unsafe { std::arch::asm!("/* {} */", inout(reg) pointer, options(nostack, preserves_flags)) };
+    pointer
+}
+
 /// Returns the account of an allocation and the layout of its block.
 ///
 /// # Safety
@@ -230,6 +241,7 @@ unsafe impl GlobalAlloc for AccountingAllocator {
     /// A buffer keeps its account when it is resized.
     #[inline]
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        let pointer = widen_to_block(pointer);
         let (account_index, old_block) = unsafe { read_tag(pointer, layout) };
         let resize_block = |block: Layout| unsafe { CachingAllocator.realloc(pointer, old_block, block.size()) };
         let new_pointer = unsafe { allocate_tagged((new_size, layout.align()), account_index, resize_block) };
@@ -241,6 +253,7 @@ unsafe impl GlobalAlloc for AccountingAllocator {
 
     #[inline]
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        let pointer = widen_to_block(pointer);
         let (account_index, block) = unsafe { read_tag(pointer, layout) };
         credit_allocation(account_index, layout.size());
         unsafe { CachingAllocator.dealloc(pointer, block) }

@@ -1,0 +1,10 @@
+# C290: link-time optimization treats the allocator's tag as out of bounds
+
+**Found by** CI: all 300 seeds of the simulator died of SIGILL, SIGSEGV or absurd allocations. Builds without link-time optimization passed, and so did a release build on 39 machines.
+
+**Cause.** `Box::new(0u8)` and its drop had become `ud2`. The compiler knows that the allocation has one byte, and the inlined `dealloc` reads the account's tag behind it. That read was
+always there. It was harmless while `alloc` was inlined too, and the stacks of freed blocks made `alloc` too large for that.
+
+**Fix.** `dealloc` and `realloc` pass the pointer through an empty `asm!` block. `black_box` and `#[inline(never)]` are only hints.
+
+**Test.** The simulator's profile has link-time optimization, so every seed covers it.
