@@ -40,3 +40,28 @@ The rules of the span design still apply, in one place each:
 The fault `LaggingView` compares a skipping view and its dependent with their table. Its planted bugs are `read-inside-skip`, `skip-loses-change` and
 `later-statement-moves`. The first was missed until a reader asked for a time shortly before each result. The simulator had no CPU time, so no view would have skipped there.
 Its processes now have two cores, and report the estimated work as CPU time.
+
+## Measurements
+
+`benchmarks/lagging_view.py`, a release build on 4 shared cores of a busy machine, one run. The view hydrated in 377 ms. Latencies are p50/p99/max in ms.
+
+| Phase | Commits/s | Slow view, 8 readers | Healthy views | Writes |
+|---|---|---|---|---|
+| Before | 12 | 1.0/5.0/16 | 1.3/5.4/7.9 | 39/70/71 |
+| 60 s at five times the capacity | 198 of 198 | 486/1,304/1,528 | 1.3/5.3/19 | 14/31/102 |
+
+That is 3.5 and 4 times the hydration. In another run, recomputations under load took about 500 ms, and the longest read 1,552. A subscription had all 4,547 updates up to the upper.
+
+Two later changes came from reading traces, and were not measured alone:
+
+- Eight throttled views on one core all skipped whenever their delay reached 300 ms, and mostly lost the race. Views that share a core now need that many times the work.
+- A reader that cannot move waited for one interval first. It now does so only after a reader has moved.
+
+## Limits and next steps
+
+- Readers that cannot move cost one computation each, so many transactions that read the view late queue up. One pass in ascending order with steps would be cheaper.
+- The upper stays behind until the backlog is processed or `--resume-history` has passed. Without a subscriber or an archive, the second dataflow could replace the first.
+- That rebuild restarts the skipping. Reads then took up to 2.7 s, at recomputations of 0.6 to 0.9 s.
+- Eight closed-loop writers with 7 ms of work per commit never exceeded the least lag bound, so pacing held them at the view's capacity, at 52 ms per write. That was left: releasing
+  a saturated view from pacing would turn every closed-loop load into an overload of its most expensive view.
+- A snapshot above the budget of 256 MiB waits for the changes of its inputs, so a large dependent of a skipping view does not skip.

@@ -34,3 +34,16 @@ p99 from 20 to 23 ms to 33 to 39 ms. It stays on, because only then do both meet
   and none could recover. A worker's distance is now 4/5 of the pace limit, and at least 20 ms.
 - **Early cuts only for a lone writer.** A cut costs work on every worker, so cutting every 2 ms under load would
   multiply that by five. Concurrent writers are recognized by arriving before the previous write is published.
+
+## Backpressure does not replace pacing
+
+A limit reacts within 200 ms and lets the delay vary between 10 and 110 ms. Without pacing, that would be the wait of every read. A trace of `benchmarks/overload.py` showed
+just that: the median view's delay was small, so the lag bound was 80 ms, and pacing gave up several times per second. The bound is now at least 20 intervals while a table is throttled.
+
+| Shared cores of a busy machine | Dashboard p99 in ms, before and during the overload | Other writer's p99 |
+|---|---|---|
+| Without that, two runs | 10, 264; 10, 204 | 141; 189 |
+| With it, one run | 11, 105 | 194 |
+
+The target of twice the earlier p99 is missed. The capacity of that core varied twofold, and the remaining waits were delays above 200 ms. In several of them the limit still rose, because the
+mean utilization of the last second was low. A view that has been busy for the whole of its delay now counts as saturated at once.

@@ -1,7 +1,7 @@
 //! Starts and stops views as the placements change.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use anyhow::Context;
@@ -9,7 +9,7 @@ use tidemark_catalog::metadata::Metadata;
 use tidemark_client::{ControlClient, IntrospectionClient, NodeContext, StreamClient};
 use tidemark_dataplane::PartitionHost;
 use tidemark_protocol::control::Report;
-use tidemark_protocol::load::{SAMPLE_INTERVAL, collect_sizes};
+use tidemark_protocol::load::{SAMPLE_INTERVAL, SATURATED_PERCENT, collect_sizes};
 use tidemark_repr::PartitionId;
 use tidemark_runtime::pool::{self, Task};
 use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
@@ -45,6 +45,8 @@ pub(crate) struct Worker {
     pub hydrating_views: watch::Sender<()>,
     pub restoration_slots: Semaphore,
     pub hydration_queue: HydrationQueue,
+    /// The number of other saturated views with which each one shares its core.
+    pub competitor_count: AtomicU64,
     pub step_histogram: metrics::Histogram,
 }
 
@@ -59,6 +61,7 @@ struct Placements {
     /// The metadata that was applied last.
     previous_metadata: Option<Arc<Metadata>>,
     running_views: BTreeMap<PartitionId, RunningView>,
+    core_count: usize,
     /// The last [`Report::Utilizations`], and when it was sampled.
     utilizations: (BTreeMap<PartitionId, u8>, Instant),
     /// A view's task holds its lock. A cancelled task may still be in a step when the view is
@@ -102,6 +105,9 @@ impl Placements {
             views.filter_map(|(id, running)| Some((*id, running.view.sample_utilization(elapsed)?))),
         );
         if percents != self.utilizations.0 {
+            let saturated_count = percents.values().filter(|percent| **percent >= SATURATED_PERCENT).count();
+            let competitor_count = saturated_count.saturating_sub(1) / self.core_count;
+            self.worker.competitor_count.store(competitor_count as u64, Ordering::Relaxed);
             self.worker.control.send_report(Report::Utilizations(percents.clone()));
         }
         self.utilizations = (percents, Instant::now());
@@ -157,6 +163,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         hydrating_views: watch::Sender::new(()),
         restoration_slots: Semaphore::new(MAX_CONCURRENT_RESTORATIONS),
         hydration_queue: HydrationQueue::new(),
+        competitor_count: AtomicU64::new(0),
         step_histogram: metrics::histogram!("tidemark_view_step_seconds"),
         control: control.clone(),
         config,
@@ -169,6 +176,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         worker: worker.clone(),
         previous_metadata: None,
         running_views: BTreeMap::new(),
+        core_count: tidemark_runtime::thread::get_core_count(),
         utilizations: (BTreeMap::new(), Instant::now()),
         task_locks: BTreeMap::new(),
     };

@@ -10,11 +10,12 @@ use tidemark_catalog::metadata::{Generation, Layout, LayoutChange, Metadata, Met
 use tidemark_catalog::{
     HotKeys, Item, MAX_PARTITION_COUNT, MaterializedView, PhysicalPlan, StagedView, StagingOp, count_message_bytes,
 };
+use tidemark_protocol::load::SATURATED_PERCENT;
 use tidemark_protocol::operation::Cause;
 use tidemark_repr::{CollectionId, Stage, Timestamp};
 use tidemark_timeline::{Compaction, FrontierMerger, HoldKind};
 
-use crate::loads::{Period, SATURATED_PERCENT, ViewLoads};
+use crate::loads::{Period, ViewLoads};
 use crate::partition_count::{CountPolicy, choose_first_count, is_skewed};
 use crate::placement::{CATCH_UP_MARGIN_MS, WorkerHealth};
 use crate::reconciler::CostModel;

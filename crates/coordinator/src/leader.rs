@@ -326,6 +326,7 @@ impl Leader {
                 interval_ms: self.schedule.get_interval_ms(),
                 now_ms: self.active_ms,
             });
+            self.pacer.set_write_limit(!self.backpressure.list_causes().is_empty());
             metrics::gauge!("tidemark_retained_cuts")
                 .set(state.logs.values().map(|log| log.advances.len()).sum::<usize>() as f64);
             let compaction = draft.get_metadata().catalog.plan_history_compaction(self.compaction.find_oldest_hold());

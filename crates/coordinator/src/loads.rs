@@ -14,9 +14,6 @@ use crate::worker_memory::WorkerMemory;
 /// must not look like an uneven load.
 const REPORT_WEIGHT: f64 = 1.0 / 16.0;
 
-/// A view is saturated from this utilization. Its input then queues, whether it lacks a second thread or a core.
-pub(crate) const SATURATED_PERCENT: u8 = 85;
-
 /// The time over which a cost is measured.
 #[derive(Clone, Copy)]
 pub(crate) enum Period {

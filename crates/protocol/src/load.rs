@@ -12,6 +12,9 @@ use crate::replica::PartitionStatus;
 /// The interval between two samples of each measurement, and between two reports.
 pub const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A view is saturated from this utilization. Its input then queues, whether it lacks a second thread or a core.
+pub const SATURATED_PERCENT: u8 = 85;
+
 /// The measurements of one replica of a partition.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PartitionLoad {

@@ -18,6 +18,9 @@ const IDLE_DELAY_MS: u64 = 1000;
 const MAX_LAG_BOUND_MS: u64 = 1000;
 /// The lag bound is this multiple of the median view's delay: a chain of four views, each twice as slow as that one.
 const OUTLIER_FACTOR: u64 = 8;
+/// The least lag bound in intervals while a table is throttled. Its limit lets the delay vary around a quarter of that,
+/// and at the default tick, other writers then still wait for less than 250 ms.
+const THROTTLED_INTERVAL_COUNT: u64 = 20;
 /// A longer interval would leave a healthy chain of views no room below the greatest lag bound.
 const MAX_INTERVAL_MS: u64 = MAX_LAG_BOUND_MS / OUTLIER_FACTOR;
 /// A log replica spends about 25 microseconds per cut on each worker that follows it. This keeps that to a tenth.
@@ -32,6 +35,7 @@ pub struct Pacer {
     pace_limit_ms: Option<u64>,
     lag_bound_ms: u64,
     trend: DelayTrend,
+    has_write_limit: bool,
     /// The cuts within the greatest lag bound and the one before them, each with the time of its commit.
     cuts: VecDeque<(OracleValue, u64)>,
     released: Timestamp,
@@ -47,11 +51,17 @@ impl Pacer {
             pace_limit_ms,
             lag_bound_ms: MAX_LAG_BOUND_MS,
             trend: DelayTrend::default(),
+            has_write_limit: false,
             cuts: VecDeque::new(),
             released: 0,
             interval_ms,
             lane,
         }
+    }
+
+    /// Declares whether a table is throttled. The delay of its views is then bounded, so their readers need not wait.
+    pub fn set_write_limit(&mut self, has_write_limit: bool) {
+        self.has_write_limit = has_write_limit;
     }
 
     /// Adds a committed cut. `median_upper` is the upper of the median view.
@@ -60,7 +70,9 @@ impl Pacer {
         let delay_ms = passed.map_or(MAX_LAG_BOUND_MS, |(_, committed_ms)| now_ms - committed_ms);
         self.trend.record_delay(delay_ms.min(MAX_LAG_BOUND_MS), interval_ms, now_ms);
         let delay_ms = self.trend.find_delay_before_divergence().unwrap_or(delay_ms);
-        self.lag_bound_ms = MAX_LAG_BOUND_MS.min(OUTLIER_FACTOR * delay_ms).max(OUTLIER_FACTOR * interval_ms);
+        let throttled_ms = u64::from(self.has_write_limit) * THROTTLED_INTERVAL_COUNT * interval_ms;
+        self.lag_bound_ms =
+            MAX_LAG_BOUND_MS.min(throttled_ms.max(OUTLIER_FACTOR * delay_ms)).max(OUTLIER_FACTOR * interval_ms);
         self.interval_ms = interval_ms;
         self.cuts.push_back((value, now_ms));
         let oldest = self.find_cut_of_age(MAX_LAG_BOUND_MS.max(self.lag_bound_ms), now_ms).min(self.released);
@@ -216,8 +228,9 @@ mod tests {
     }
 
     /// Cuts every 10 ms for 5 s while one view never advances, and returns how long the last released cut was held.
-    fn measure_wait_ms(median_delay_ms: u64) -> u64 {
+    fn measure_wait_ms(median_delay_ms: u64, has_write_limit: bool) -> u64 {
         let (mut pacer, mut wait_ms) = (Pacer::new(None), 0);
+        pacer.set_write_limit(has_write_limit);
         for now_ms in (10_000..15_000).step_by(10) {
             pacer.record_cut(build_value(now_ms), now_ms - median_delay_ms + 1, 10, now_ms);
             wait_ms = pacer.release_cuts((0, Lane::First), now_ms).map_or(wait_ms, |cut| now_ms - cut.timestamp);
@@ -228,7 +241,10 @@ mod tests {
 
     #[test]
     fn the_lag_bound_follows_the_median_view() {
-        assert_eq!([0, 10, 50, 300, 4_000].map(measure_wait_ms), [80, 80, 400, 1_000, 1_000]);
+        for (has_write_limit, min_ms) in [(false, 80), (true, 200)] {
+            let waits_ms = [0, 10, 50, 300, 4_000].map(|delay_ms| measure_wait_ms(delay_ms, has_write_limit));
+            assert_eq!(waits_ms, [min_ms, min_ms, 400, 1_000, 1_000]);
+        }
     }
 
     #[test]

@@ -195,6 +195,7 @@ impl Skipper {
             cpu_ms: cpu_ms - sampled_cpu_ms,
             idle_ms: if self.monitor.is_stepping.load(Ordering::Relaxed) { 0 } else { get_elapsed_ms(sampled_at) },
             has_retraction: self.monitor.has_retraction.load(Ordering::Relaxed),
+            competitor_count: self.view.worker.competitor_count.load(Ordering::Relaxed),
             input_interval_ms,
         });
         if self.last_result >= upper

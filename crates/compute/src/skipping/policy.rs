@@ -25,6 +25,8 @@ pub(super) struct Sample {
     pub idle_ms: u64,
     /// Whether its backlog has had a retraction.
     pub has_retraction: bool,
+    /// The number of other saturated views with which it shares its core.
+    pub competitor_count: u64,
     /// The greatest skip interval of its inputs.
     pub input_interval_ms: u64,
 }
@@ -82,7 +84,9 @@ impl SkipPolicy {
 
     /// Returns whether the view does not skip yet, and should.
     pub fn is_start_due(&self) -> bool {
-        let min_busy_ms = self.estimate_ms + if self.latest.has_retraction { 0 } else { INSERTION_DELAY_MS };
+        // Views that are behind together throttle their table. Their skips would take the core with which they catch up.
+        let min_busy_ms = self.estimate_ms * (1 + self.latest.competitor_count)
+            + if self.latest.has_retraction { 0 } else { INSERTION_DELAY_MS };
         !self.is_active
             && self.latest.lag_ms >= self.estimate_ms
             && (self.busy_ms >= min_busy_ms || self.latest.input_interval_ms > 0)
@@ -110,7 +114,8 @@ impl SkipPolicy {
     }
 
     /// Chooses among the `requested` times, which are ascending. A reader that could move to an aligned time up to
-    /// `moved_through` has done so. The remaining unaligned times alternate with aligned ones.
+    /// `moved_through` has done so. The remaining unaligned times alternate with aligned ones. Until a reader has moved,
+    /// the next one is not expected to move either, and so does not wait for that.
     pub fn choose_time(&mut self, requested: &[Timestamp], moved_through: Timestamp) -> Option<Timestamp> {
         assert!(self.is_active && requested.is_sorted(), "cannot choose among {requested:?}");
         self.refused_times.retain(|timestamp| requested.binary_search(timestamp).is_ok());
@@ -120,7 +125,8 @@ impl SkipPolicy {
         let times = requested.iter().copied().filter(|timestamp| !self.refused_times.contains(timestamp));
         let aligned = times.clone().find(|timestamp| self.is_aligned(*timestamp));
         let mut fixed = times.filter(|timestamp| {
-            !self.is_aligned(*timestamp) && timestamp.next_multiple_of(self.get_interval_ms()) <= moved_through
+            let has_stayed = timestamp.next_multiple_of(self.get_interval_ms()) <= moved_through;
+            !self.is_aligned(*timestamp) && (has_stayed || !self.was_aligned)
         });
         // The earliest one may be a time at which the view never ends.
         let unaligned = if self.preemption_count % 2 == 1 { fixed.next_back() } else { fixed.next() };
@@ -168,8 +174,14 @@ impl SkipPolicy {
 mod tests {
     use super::*;
 
-    const SATURATED: Sample =
-        Sample { lag_ms: 10_000, cpu_ms: 100, idle_ms: 0, has_retraction: true, input_interval_ms: 0 };
+    const SATURATED: Sample = Sample {
+        lag_ms: 10_000,
+        cpu_ms: 100,
+        idle_ms: 0,
+        has_retraction: true,
+        competitor_count: 0,
+        input_interval_ms: 0,
+    };
 
     /// Returns the number of repetitions of `sample` after which `policy` starts.
     fn count_samples(policy: &mut SkipPolicy, sample: Sample) -> Option<u32> {
@@ -190,6 +202,7 @@ mod tests {
     fn a_view_skips_once_its_own_work_has_cost_a_recomputation() {
         for (sample, expected) in [
             (SATURATED, Some(3)),
+            (Sample { competitor_count: 7, ..SATURATED }, Some(24)),
             (Sample { has_retraction: false, ..SATURATED }, Some(13)),
             (Sample { cpu_ms: 40, idle_ms: 60, ..SATURATED }, None),
             (Sample { lag_ms: 299, ..SATURATED }, None),
@@ -202,8 +215,9 @@ mod tests {
     #[test]
     fn unaligned_times_wait_until_their_readers_could_have_moved_and_then_alternate() {
         let mut policy = start_policy();
-        assert_eq!((policy.get_interval_ms(), policy.choose_time(&[300, 400], 511)), (256, None));
+        assert_eq!((policy.get_interval_ms(), policy.choose_time(&[300, 400], 0)), (256, Some(300)));
         assert_eq!([(); 3].map(|()| policy.choose_time(&[300, 400, 512], 512).unwrap()), [512, 300, 512]);
+        assert_eq!(policy.choose_time(&[300, 400], 511), None);
         policy.record_outcome(300, 1, Outcome::Refused);
         assert_eq!(policy.choose_time(&[300, 400, 512], 512), Some(400));
     }

@@ -6,9 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidemark_protocol::load::SATURATED_PERCENT;
 use tidemark_repr::{CollectionId, NodeId};
-
-use crate::loads::SATURATED_PERCENT;
 
 /// This much of the delay of a view that waits for its input is latency, which pacing hides and no limit would remove. A
 /// greater delay is a queue on its sources.

@@ -40,6 +40,8 @@ const DECREASE_RATE: f64 = -0.3;
 const SLOW_INCREASE_RATE: f64 = 0.06;
 const FAST_INCREASE_RATE: f64 = 0.5;
 const IDLE_PERCENT: u8 = 75;
+/// A view with this utilization has not waited for input.
+const BUSY_PERCENT: u8 = 98;
 /// A limit ends once the writers use less than this share of it.
 const MIN_USED_SHARE: f64 = 0.5;
 /// A provisional limit needs a backlog of this many transactions, and a rise of the write rate by this factor.
@@ -156,8 +158,15 @@ impl Throttle {
         self.base_delay_ms = self.base_delay_ms.min(sample.get_delay_ms());
         let interval_count = if self.limit.is_some() { TARGET_INTERVAL_COUNT } else { START_INTERVAL_COUNT };
         // Input that arrives in bursts saturates a view for moments at any rate, which must not lower a limit.
-        let utilization_percent =
-            if self.limit.is_some() { self.measure_utilization_percent(now_ms) } else { sample.utilization_percent };
+        // A burst is processed in less time than it was delayed.
+        let is_queueing = self
+            .list_recent_samples(sample.get_delay_ms().max(200), now_ms)
+            .all(|sample| sample.utilization_percent >= BUSY_PERCENT);
+        let utilization_percent = if self.limit.is_some() && !is_queueing {
+            self.measure_utilization_percent(now_ms)
+        } else {
+            sample.utilization_percent
+        };
         let latency_ms = self.base_delay_ms.max(get_tolerated_delay_ms(utilization_percent));
         let is_behind = sample.get_delay_ms() > latency_ms + interval_count * interval_ms
             && self.get_backlog().commit_count > MAX_UNQUEUED_COMMIT_COUNT;
