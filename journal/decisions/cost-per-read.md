@@ -38,6 +38,8 @@ as `get_key_columns` and `mi_malloc` show. They are cache misses.
 Not measured alone: a flat summary of each fetch, with one key encoding per parameter; boxing the cold branches of the read's future, which is copied for every batch;
 and a pool of its own for the cache, so that no reply waits behind a cut ([noisy-host](noisy-host.md) had 0.2 ms at p99 for that, with rollups).
 
+Later, and not measured either: an idle copy sleeps instead of polling, the versions of a prefetched list share a result while its stored rows are equal, and the worker's peek server uses the stacks of freed blocks.
+
 **Writers.** A writer's socket was watched by its session thread, and its task returned there after each transaction. A write is two requests, so it waited in that queue several times.
 A session now stays on the pool with its socket after a commit. Beside one saturated session thread:
 
@@ -56,3 +58,12 @@ A session now stays on the pool with its socket after a commit. Beside one satur
 | Reusing the look-ahead's plan for an unprepared statement | Within that noise. It stays, because it removes a second scan of the text and two plan lookups, 3 % of the profile. |
 | Memoizing lists and top-k reads | Not built. A list's key changes about a hundred times per read. |
 | Asking only two registers | Not built. It saves one `sendto`, but the slower of two then sets the tail. |
+| Smaller futures on the pipeline's path | Not built. Copying them is 15 % of a profile without LTO, but 5 % with it. |
+
+## Next steps
+
+The target of 45 µs is not met.
+
+- Measure on an idle host with LTO: the saturated cost, the cores and the p99 of `host --mix operations`, and whether serving copies save more than they cost with that mix.
+- Cache each plan's routes. `resolve_partition` and `get_replicas` are 11 % of a read that goes to the workers, which also sets three timers.
+- Make the ordered indexes of the cache cheaper to maintain, so that fewer than 1 % of lookups find their copy behind.

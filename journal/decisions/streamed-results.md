@@ -45,6 +45,8 @@ The first version cut the merged rows of an ordered scan into chunks by size. Ro
 
 A prefetch answered only a peek that was equal in all fields. The attempt's smaller memory limit therefore made every batch with a streamable query take a second round trip. The comparison now ignores that limit.
 
+A scan of a time that the indexes lack copies the changed rows, and all rows if it is ordered. Idle cursors kept these copies without a limit. The paused scans of a frontend now share 1 GiB on each worker.
+
 ## Next steps
 
 - Sorts, aggregates and `UNION ALL` run whole. So do queries after a write of their transaction, which would need a frozen copy of its writes.

@@ -149,6 +149,16 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         self.cursor.as_ref().is_some_and(Cursor::is_sequential)
     }
 
+    /// Estimates the size of the rows that the scan has copied to sort or to correct them, from a sample.
+    pub fn estimate_copied_bytes(&self) -> usize {
+        const SAMPLE_ROW_COUNT: usize = 64;
+        let step = self.deferred_rows.len() / SAMPLE_ROW_COUNT + 1;
+        let deferred_rows = self.deferred_rows.iter().step_by(step).map(|(_, row, _)| row);
+        let sample = deferred_rows.chain(self.corrections.keys().take(SAMPLE_ROW_COUNT));
+        let mean_bytes = sample.clone().map(Row::get_heap_size).sum::<usize>() / sample.count().max(1);
+        (self.deferred_rows.len() + self.corrections.len()) * (size_of::<(Key, Row, Diff)>() + mean_bytes)
+    }
+
     /// Returns whether every row has been returned.
     pub fn is_exhausted(&self) -> bool {
         self.cursor.is_none() && self.deferred_rows.is_empty()

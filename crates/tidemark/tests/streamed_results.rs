@@ -1,5 +1,7 @@
 //! Results, cursors, exports and snapshots that are larger than the memory limit of a query.
 
+use std::time::{Duration, Instant};
+
 use futures::TryStreamExt;
 use tokio_postgres::Client;
 
@@ -179,4 +181,32 @@ async fn a_large_snapshot_precedes_the_changes_during_its_delivery() {
 
     let sql = "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE (SELECT note, id, 1 / (id - 19000) FROM loads); FETCH 1 c";
     assert_eq!(query_error(&writer, sql).await.0, "22012");
+}
+
+#[tokio::test]
+async fn idle_cursors_share_a_limit_on_the_rows_that_a_worker_copies() {
+    let cluster = TestCluster::start(&["--coordinators=1", "--frontends=1", "--clusters=1", "--ingest-workers=1"]);
+    let client = cluster.connect(0).await;
+    for sql in [
+        "CREATE TABLE notes (id int PRIMARY KEY, due int, note text) PARTITION BY HASH (id) PARTITIONS 1",
+        "CREATE INDEX ON notes (due); ALTER TABLE notes SET (RETAIN HISTORY FOR '1 hour')",
+        "INSERT INTO notes SELECT id, id, repeat('n', 10000) FROM generate_series(1, 2000) id",
+    ] {
+        query_rows(&client, sql).await;
+    }
+    let timestamp = query_integer(&client, "SELECT mz_now()").await;
+    query_rows(&client, "UPDATE notes SET due = 0 WHERE id = 1").await;
+    // Once the index is compacted past `timestamp`, each scan sorts a copy of 20 MB.
+    let query = format!("SELECT * FROM notes ORDER BY due AS OF {timestamp}");
+    let declarations: String = (0..80).map(|index| format!("DECLARE c{index} CURSOR FOR {query};")).collect();
+    let start = Instant::now();
+    let error = loop {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        if let Err(error) = client.batch_execute(&declarations).await {
+            break error;
+        }
+        assert!(start.elapsed() < Duration::from_secs(60), "80 copies were accepted");
+    };
+    assert_eq!(error.code().map(|code| code.code()), Some("53200"), "{error:?}");
+    assert_eq!(query_rows(&client, &query).await.len(), 2000);
 }

@@ -1,7 +1,7 @@
 //! The worker's side of [paged peeks](tidemark_protocol::paging).
 //!
-//! A paused scan costs the rest of one page and its pin. Nothing can revoke a pin, so a scan that stays paused ends by itself
-//! once no hold justifies that.
+//! A paused scan costs the rest of one page, its pin, and the rows that it copied because no index has its order or its time.
+//! Nothing can revoke a pin, so a scan that stays paused ends by itself once no hold justifies that.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,16 +10,18 @@ use tidemark_protocol::paging::{PageRequest, PageResponse};
 use tidemark_protocol::peek::{Outcome, Peek};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::{PartitionId, RowBatch, SqlError, SqlState, Timestamp};
+use tidemark_repr::{PartitionId, RowBatch, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Sender};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
 use super::server::{open_peek, wait_with_reports};
 use crate::host::HostState;
 
 /// The most scans of one frontend. They are not parked peeks, so that idle cursors cannot make other reads fail.
 const MAX_SCAN_COUNT: usize = 16_384;
+/// The most copied rows that the paused scans of one frontend keep, in KiB.
+const MAX_COPIED_KIB: usize = 1 << 20;
 /// A paused scan checks at this interval whether it may keep its pin.
 const PIN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A scan of a time that the indexes lack pins a later one, which has no hold. It ends if its partition has more pinned times.
@@ -30,6 +32,7 @@ pub(crate) async fn serve_paged_peeks(
     (sender, mut receiver): Connection<PageResponse, PageRequest>,
 ) {
     let (mut tasks, mut scans) = (JoinSet::new(), HashMap::default());
+    let copy_budget = Arc::new(Semaphore::new(MAX_COPIED_KIB));
     loop {
         let request = tokio::select! {
             biased;
@@ -51,7 +54,8 @@ pub(crate) async fn serve_paged_peeks(
             }
             Ok(PageRequest::Open { id, timestamp, peek, page_bytes }) => {
                 let (page_sizes, requests) = mpsc::channel(1);
-                let scan = PagedPeek { host: host.clone(), sender: sender.clone(), id, timestamp };
+                let copy_budget = copy_budget.clone();
+                let scan = PagedPeek { host: host.clone(), sender: sender.clone(), copy_budget, id, timestamp };
                 let task = tasks.spawn(async move {
                     let result = scan.send_pages(peek, page_bytes, requests).await;
                     scan.send_outcome(result.unwrap_or_else(Outcome::Refused), true);
@@ -68,9 +72,24 @@ pub(crate) async fn serve_paged_peeks(
     }
 }
 
+/// It fails instead of waiting, because the other scans may stay paused for any time.
+fn reserve_copied_bytes(budget: &Semaphore, byte_count: usize) -> SqlResult<SemaphorePermit<'_>> {
+    budget.try_acquire_many(u32::try_from(byte_count >> 10).unwrap_or(u32::MAX)).map_err(|_| {
+        let limit_bytes = MAX_COPIED_KIB << 10;
+        let message =
+            format!("the streamed scans of this frontend exceed their limit of {limit_bytes} bytes on a worker");
+        SqlError::new(SqlState::OUT_OF_MEMORY, message)
+            .with_detail(format!(
+                "The scan copied {byte_count} bytes, because no index has its order at its timestamp."
+            ))
+            .with_hint("Close other cursors, select fewer rows, or omit ORDER BY.")
+    })
+}
+
 struct PagedPeek {
     host: Arc<HostState>,
     sender: Sender<PageResponse>,
+    copy_budget: Arc<Semaphore>,
     id: u64,
     timestamp: Timestamp,
 }
@@ -106,6 +125,11 @@ impl PagedPeek {
             if rows.is_empty() && job.is_none() {
                 return Ok(page);
             }
+            let copied_bytes = job.as_ref().map_or(0, |job| job.scan.estimate_copied_bytes());
+            let _reservation = match reserve_copied_bytes(&self.copy_budget, copied_bytes) {
+                Ok(reservation) => reservation,
+                Err(error) => return Ok(Outcome::Failed(error)),
+            };
             self.send_outcome(page, false);
             page_bytes = loop {
                 if let Ok(request) = tokio::time::timeout(PIN_CHECK_INTERVAL, requests.recv()).await {

@@ -435,7 +435,7 @@ pub fn evaluate_peek(store: &Arc<Partition>, timestamp: Timestamp, peek: Peek) -
 }
 
 pub(super) struct ScanJob {
-    scan: Scan,
+    pub(super) scan: Scan,
     evaluator: PlanEvaluator,
     /// The most entries that the steps so far can have read.
     entry_count: usize,
