@@ -51,6 +51,14 @@ groups:
         expr: min(tidemark_unplaceable_replicas) > 0
         for: 1m
         labels: { severity: page }
+      - alert: MemoryFull
+        expr: tidemark_memory_free_bytes < 0.02 * tidemark_memory_limit_bytes
+        for: 1m
+        labels: { severity: page }
+      - alert: IndexSuspended
+        expr: tidemark_suspended_index_builds > 0
+        for: 1m
+        labels: { severity: page }
       - alert: ReadsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_sql_read_seconds_bucket[1m]))) > 0.05
         for: 5m

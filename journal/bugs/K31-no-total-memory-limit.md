@@ -1,6 +1,6 @@
 # K31: nothing limits a node's total memory
 
-**Partly open. Found by** the design of journal/decisions/memory-accounts.md.
+**Fixed. Found by** the design of journal/decisions/memory-accounts.md.
 
 **How it shows.** Views that each fit their limit, or large tables, kill a worker under a memory cap.
 
@@ -20,7 +20,7 @@ also ended with 1,300 rows of 20,000 bytes, which are allocated as 32 MB, above 
 **Fix for tables.** The leader of a log refuses writes other than deletions while its resident memory exceeds `--write-memory-limit-bytes`. It does not know
 whether an upsert replaces a row, so updates are refused too. The fixes of C97, C98, C107 and C108 have changed the limit of views.
 
-**Open.** A follower applies whatever its leader admits, and the default knows neither of other processes nor of a cap outside cgroups.
+**Open at a32ec70.** A follower applies whatever its leader admits, and the default knows neither of other processes nor of a cap outside cgroups.
 The sum of views is checked periodically, concurrent builds each get all free bytes, and a build counts its output rows by
 their encoded size until it ends. The snapshots of inputs, replays and serving copies are outside the sum.
 
@@ -30,3 +30,6 @@ real cgroup. For tables, `a_full_ingest_worker_refuses_insertions_and_accepts_de
 **A tester of the limit for tables** found that a restore failed under its source's limit, because a fast load doubles its rows as recent history. It now waits up to two
 minutes for each refused commit (`a_commit_waits_a_bounded_time_for_a_worker_without_memory`). Deletions keep their rows as history too, and are never delayed: at a
 limit of 375 MiB, small ones peaked at 431 MiB. That is open, and concerns small workers.
+
+**Fixed** by [one pool per node](../decisions/memory-pool.md), which replaces the limits above and lists what it does not cover. The tests are
+`resource_limits::node_totals`, and the simulator's `ScarceMemory` with the planted bug `leader-only-admission`, which replaces the script.

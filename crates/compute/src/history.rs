@@ -18,6 +18,7 @@ use std::time::Duration;
 use tidemark_client::StreamError;
 use tidemark_dataplane::HostedPartition;
 use tidemark_protocol::history::ErrorInterval;
+use tidemark_repr::memory::MemoryPool;
 use tidemark_repr::{SqlError, Timestamp};
 use tidemark_timeline::{Backoff, Compaction};
 
@@ -197,6 +198,14 @@ impl<'a> Restoration<'a> {
             }
             Interruption::Input(error) => return Err(error.into()),
             Interruption::WriteFailed(error) => return Err(error.into()),
+            // A shortage of the whole worker says nothing about the view at these times.
+            Interruption::SnapshotFailed(error)
+            | Interruption::IntervalFailed { error, .. }
+            | Interruption::StepFailed(error)
+                if MemoryPool::is_exhaustion_error(&error) =>
+            {
+                return Err(error.into());
+            }
             Interruption::SnapshotFailed(error) => self.store_error(attempt.since..attempt.last, error).await?,
             Interruption::IntervalFailed { error, next_change } => {
                 self.store_error(attempt.since..next_change, error).await?

@@ -45,8 +45,7 @@ pub struct Config {
     #[arg(long, default_value_t = 8 << 30)]
     pub view_memory_limit_bytes: usize,
     /// The rows and operator state of all views of this worker. Past it the largest view stops and is retried later.
-    /// The default is 80% of the machine's memory or of the cgroup's limit, less 256 MiB, and at least half. It
-    /// applies only while little of that memory is available.
+    /// By default, only --memory-limit-bytes limits them.
     #[arg(long)]
     pub total_view_memory_limit_bytes: Option<usize>,
     /// The bytes of rows and indexes that a serving worker holds. While its ranges move, it can need three times as much.

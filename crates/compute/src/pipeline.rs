@@ -8,6 +8,7 @@ use tidemark_client::{SourceUpdate, StreamAdvance, StreamError, UpdateStream};
 use tidemark_dataflow::{Dataflow, Limits};
 use tidemark_dataplane::HostedPartition;
 use tidemark_expr::RelationExpr;
+use tidemark_repr::memory::{MemoryClass, MemoryPool, SMALL_RESERVATION_BYTES};
 use tidemark_repr::{CollectionId, PartitionId, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, planted};
 use tidemark_store::Partition;
 use tokio::sync::OwnedSemaphorePermit;
@@ -103,6 +104,14 @@ pub(crate) struct Pipeline {
     deferred_idle_view: Option<(Arc<View>, Arc<HostedPartition>)>,
 }
 
+/// Fails with 53200 if `output` is large, and `class` has no memory for `copy_count` copies of it.
+fn check_output(output: &UpdateBatch, class: MemoryClass, copy_count: usize) -> SqlResult<()> {
+    match output.get_byte_size() {
+        ..=SMALL_RESERVATION_BYTES => Ok(()),
+        byte_count => MemoryPool::get_current().check_allocation(class, copy_count * byte_count),
+    }
+}
+
 impl Pipeline {
     /// Plans `view`. The first receive opens its inputs.
     pub fn open(view: &View, start: SnapshotStart) -> SqlResult<Self> {
@@ -153,7 +162,9 @@ impl Pipeline {
             plan = tidemark_catalog::build_failing_plan(plan.get_arity(), error);
             Dataflow::new(&plan)
         })?;
-        let limits = Limits { memory_limit_bytes: view.worker.config.view_memory_limit_bytes };
+        let memory_class =
+            if matches!(purpose, Purpose::Maintenance) { MemoryClass::Release } else { MemoryClass::Query };
+        let limits = Limits { memory_class, ..Limits::new(view.worker.config.view_memory_limit_bytes) };
         let dataflow = dataflow.with_limits(limits.clone());
         dataflow.set_collection(view.item.id);
         let (mut sources, mut source_indexes) = (Vec::new(), Vec::new());
@@ -346,9 +357,8 @@ impl Pipeline {
         let worker = self.worker.clone();
         let _admission = worker.hydration_queue.wait_for_admission(input_bytes).await;
         let parallel_slot = store.and_then(|_| worker.hydration_queue.try_acquire_parallel_slot(input_bytes));
-        let grant = self.has_total_limit.then(|| worker.view_memory.grant_snapshot());
-        let granted_bytes = grant.as_ref().map_or(usize::MAX, |grant| grant.limit_bytes);
-        let snapshot_limits = Limits { memory_limit_bytes: self.limits.memory_limit_bytes.min(granted_bytes) };
+        let granted_bytes = if self.has_total_limit { worker.view_memory.get_build_limit_bytes() } else { usize::MAX };
+        let snapshot_limits = Limits::new(self.limits.memory_limit_bytes.min(granted_bytes));
         self.dataflow.set_limits(snapshot_limits.clone());
         let rest = match store {
             _ if returns_all => self.step_snapshot(inputs),
@@ -369,6 +379,7 @@ impl Pipeline {
                 error.state == SqlState::OUT_OF_MEMORY && granted_bytes < self.limits.memory_limit_bytes;
             if exceeds_total { worker.view_memory.build_error() } else { error }
         })?;
+        check_output(&rest, MemoryClass::Query, 1)?;
         self.dataflow.set_limits(self.limits.clone());
         self.input.get_stream().release_snapshot_budget();
         self.snapshot_slot = None;
@@ -454,10 +465,19 @@ impl Pipeline {
     ) -> SqlResult<()> {
         self.switch_output.take().into_iter().filter(|batch| !batch.is_empty()).for_each(&mut emit);
         let updates = updates.iter().map(|update| (self.source_indexes[update.source], &update.batch));
+        // A step that hardly grows continues, so that a shortage stops the largest view and not every active one.
+        let exempt_bytes = self.dataflow.get_state_bytes() + SMALL_RESERVATION_BYTES;
+        self.dataflow.set_limits(Limits { exempt_bytes, ..self.limits });
+        let mut failure = None;
         self.dataflow.advance_to(upper, updates, |mut output| {
-            self.errors.normalize_errors(&mut output);
-            self.transition.iter_mut().for_each(|transition| transition.record_output(&mut output));
-            emit(output);
-        })
+            // The changelog and the rows each copy the output.
+            failure = failure.take().or_else(|| check_output(&output, self.limits.memory_class, 2).err());
+            if failure.is_none() {
+                self.errors.normalize_errors(&mut output);
+                self.transition.iter_mut().for_each(|transition| transition.record_output(&mut output));
+                emit(output);
+            }
+        })?;
+        failure.map_or(Ok(()), Err)
     }
 }

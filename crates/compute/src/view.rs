@@ -20,6 +20,7 @@ use tidemark_client::{StreamAdvance, StreamError};
 use tidemark_dataplane::HostedPartition;
 use tidemark_protocol::load::PartitionLoad;
 use tidemark_protocol::replica::PartitionStatus;
+use tidemark_repr::memory::MemoryPool;
 use tidemark_repr::work::{QUOTA, Work};
 use tidemark_repr::{
     NodeId, PartitionId, SqlError, SqlResult, SqlState, Stage, Timestamp, UpdateBatch, WorkingSet, planted,
@@ -285,11 +286,17 @@ impl View {
                 return;
             }
             metrics::counter!("tidemark_view_rebuilds_total").increment(1);
+            let error = match error {
+                // The snapshot of an input does not fit, so a retry is as expensive as after a failed evaluation.
+                PipelineError::Input(StreamError::Failed(cause)) if MemoryPool::is_exhaustion_error(&cause) => {
+                    cause.into()
+                }
+                error => error,
+            };
             let is_too_large =
                 matches!(&error, PipelineError::Evaluation(cause) if cause.state == SqlState::OUT_OF_MEMORY);
             let memory = &self.worker.view_memory;
-            let exceeds_total_limit =
-                matches!(&error, PipelineError::Evaluation(cause) if *cause == memory.build_error());
+            let exceeds_total_limit = matches!(&error, PipelineError::Evaluation(cause) if *cause == memory.build_error() || MemoryPool::is_exhaustion_error(cause));
             let limit_bytes = self.worker.config.view_memory_limit_bytes.min(memory.get_limit_bytes());
             let required_bytes = if is_too_large { limit_bytes } else { 0 };
             let (delay, failure) = match error {

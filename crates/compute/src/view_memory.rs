@@ -1,16 +1,17 @@
 //! Bounds the sum of the rows and the operator state of a worker's views.
 //!
-//! If the running views grow past the limit, the largest ones stop. The default limit is only an estimate of what the
-//! machine can hold, so it stops no view while memory is available.
-//!
-//! The computation of a snapshot can need more than the view that results. It may borrow available memory for that.
+//! The views may have what the node's pool has left, and at most `--total-view-memory-limit-bytes`. If they grow past
+//! that, the largest ones stop. That is the last reaction to a shortage, so history that can move to disk does not count.
 
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use tidemark_repr::memory::{MemoryClass, MemoryKind, NodeMemory};
 use tidemark_repr::{PartitionId, SqlError, SqlResult, SqlState};
-use tidemark_runtime::memory_limit::{read_available_bytes, read_memory_limit_bytes};
 use tokio::sync::oneshot;
+
+/// No view stops unless the node exceeds its limit at more consecutive checks than this.
+const TOLERATED_SHORTAGE_COUNT: usize = 5;
 
 /// One measurement of a partition. Greater ones stop first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,74 +34,60 @@ struct State {
     entries: BTreeMap<PartitionId, Entry>,
     /// The sum of [`Usage::byte_count`].
     used_bytes: usize,
-    /// The sum of [`SnapshotGrant::borrowed_bytes`].
-    borrowed_bytes: usize,
+    /// The consecutive checks at which the node has exceeded its limit.
+    shortage_count: usize,
 }
 
 /// The memory of the hydrated views of one worker.
 pub(crate) struct ViewMemory {
-    limit_bytes: usize,
-    is_default_limit: bool,
-    /// The machine is short of memory if less than this is available.
-    reserve_bytes: usize,
-    read_available_bytes: Box<dyn Fn() -> usize + Send + Sync>,
+    node: &'static NodeMemory,
+    configured_limit_bytes: usize,
     state: Mutex<State>,
 }
 
 impl ViewMemory {
     /// `configured_limit_bytes` is the value of `--total-view-memory-limit-bytes`.
-    pub fn new(configured_limit_bytes: Option<usize>) -> Self {
-        let machine_bytes = read_memory_limit_bytes().unwrap_or(usize::MAX);
-        Self::with_machine(configured_limit_bytes, machine_bytes, || read_available_bytes().unwrap_or(0))
+    pub fn new(node: &'static NodeMemory, configured_limit_bytes: Option<usize>) -> Self {
+        Self { node, configured_limit_bytes: configured_limit_bytes.unwrap_or(usize::MAX), state: Mutex::default() }
     }
 
-    fn with_machine(
-        configured_limit_bytes: Option<usize>,
-        machine_bytes: usize,
-        read_available_bytes: impl Fn() -> usize + Send + Sync + 'static,
-    ) -> Self {
-        let compute_margin = |divisor: usize| (machine_bytes / divisor + (256 << 20)).min(machine_bytes / 2);
-        Self {
-            // This margin is for history, snapshots, scans and the allocator.
-            limit_bytes: configured_limit_bytes.unwrap_or(machine_bytes - compute_margin(5)),
-            is_default_limit: configured_limit_bytes.is_none(),
-            // This one is only for what is allocated until a view has stopped.
-            reserve_bytes: compute_margin(32),
-            read_available_bytes: Box::new(read_available_bytes),
-            state: Mutex::default(),
-        }
-    }
-
+    /// Returns the most that the views could ever have.
     pub fn get_limit_bytes(&self) -> usize {
-        self.limit_bytes
+        self.configured_limit_bytes.min(self.node.get_pool().get_limit_bytes())
     }
 
+    /// Returns the memory for further replicas.
     pub fn get_free_bytes(&self) -> usize {
-        self.limit_bytes.saturating_sub(self.state.lock().used_bytes)
+        let used_bytes = self.state.lock().used_bytes;
+        self.compute_limit_bytes(MemoryClass::Growth, used_bytes).saturating_sub(used_bytes)
     }
 
-    fn exceeds_limit(&self, total_bytes: usize) -> bool {
-        total_bytes > self.limit_bytes && (!self.is_default_limit || (self.read_available_bytes)() < self.reserve_bytes)
+    /// Returns what views of `used_bytes` may have as `class`, once history has moved to disk. The reserves above the pool's
+    /// limit cover only one step of history until then.
+    fn compute_limit_bytes(&self, class: MemoryClass, used_bytes: usize) -> usize {
+        let (pool, usages) = (self.node.get_pool(), self.node.list_usage());
+        let history = usages.iter().filter(|usage| matches!(usage.kind, MemoryKind::History | MemoryKind::Hold));
+        let history_bytes = history.map(|usage| usage.byte_count as usize).sum::<usize>();
+        let ignored_bytes =
+            if class == MemoryClass::Growth { history_bytes } else { history_bytes.min(pool.get_step_bytes()) };
+        self.configured_limit_bytes.min(pool.get_attainable_bytes(class, used_bytes + ignored_bytes))
     }
 
     /// Returns the error of a view that does not fit.
     pub fn build_error(&self) -> SqlError {
-        let message = format!("the views of its worker exceed --total-view-memory-limit-bytes={}", self.limit_bytes);
+        let limit_bytes = self.get_limit_bytes();
+        let flag = if limit_bytes == self.configured_limit_bytes { "total-view-memory" } else { "memory" };
+        let message = format!("the views of its worker exceed --{flag}-limit-bytes={limit_bytes}");
         SqlError::new(SqlState::OUT_OF_MEMORY, message)
             .with_hint("Drop or change views, or add compute workers or memory.")
     }
 
-    /// Grants the computation of a snapshot the free bytes, and up to the limit again of the available memory that no
-    /// other one has borrowed.
-    pub fn grant_snapshot(&self) -> SnapshotGrant<'_> {
-        // A snapshot that uses up its grant must not make the machine short of memory, which would stop a running view.
-        let spare_bytes = (self.read_available_bytes)().saturating_sub(self.reserve_bytes + self.reserve_bytes / 2);
-        let mut state = self.state.lock();
-        let free_bytes = self.limit_bytes.saturating_sub(state.used_bytes);
-        let borrowed_bytes =
-            spare_bytes.saturating_sub(free_bytes).saturating_sub(state.borrowed_bytes).min(self.limit_bytes);
-        state.borrowed_bytes += borrowed_bytes;
-        SnapshotGrant { memory: self, limit_bytes: free_bytes + borrowed_bytes, borrowed_bytes }
+    /// Returns the limit for the computation of a snapshot, apart from the pool. It can need more than the view that
+    /// results, so it may take the configured limit once more.
+    pub fn get_build_limit_bytes(&self) -> usize {
+        self.configured_limit_bytes
+            .saturating_sub(self.state.lock().used_bytes)
+            .saturating_add(self.configured_limit_bytes)
     }
 
     /// Counts the partition `id` until the result is dropped. Fails if it does not fit. One that is not pending takes
@@ -111,9 +98,11 @@ impl ViewMemory {
         measure_usage: impl Fn() -> Usage + Send + 'static,
     ) -> SqlResult<Registration<'_>> {
         let (usage, mut state) = (measure_usage(), self.state.lock());
-        if usage.byte_count > self.limit_bytes.saturating_sub(state.used_bytes) {
+        if usage.byte_count > self.configured_limit_bytes.saturating_sub(state.used_bytes) {
             let retained = state.entries.values().filter(|entry| usage.is_pending || !entry.usage.is_pending);
-            if self.exceeds_limit(retained.map(|entry| entry.usage.byte_count).sum::<usize>() + usage.byte_count) {
+            if retained.map(|entry| entry.usage.byte_count).sum::<usize>() + usage.byte_count
+                > self.configured_limit_bytes
+            {
                 return Err(self.build_error());
             }
         }
@@ -129,12 +118,21 @@ impl ViewMemory {
         let mut state = self.state.lock();
         state.entries.values_mut().for_each(|entry| entry.usage = (entry.measure_usage)());
         state.used_bytes = state.entries.values().map(|entry| entry.usage.byte_count).sum();
-        if !self.exceeds_limit(state.used_bytes) {
+        // A large step or a failing build frees its buffers within a few checks.
+        let is_short = self.node.get_pool().get_excess_bytes(MemoryClass::Serving) > 0;
+        state.shortage_count = if is_short { state.shortage_count + 1 } else { 0 };
+        let mut free_bytes = match state.shortage_count {
+            ..=TOLERATED_SHORTAGE_COUNT if self.node.get_pool().get_excess_bytes(MemoryClass::Cut) == 0 => {
+                self.configured_limit_bytes
+            }
+            _ => self.compute_limit_bytes(MemoryClass::Serving, state.used_bytes),
+        };
+        if state.used_bytes <= free_bytes {
             return;
         }
+        state.shortage_count = 0;
         let mut running: Vec<_> = state.entries.values_mut().filter(|entry| entry.stop_sender.is_some()).collect();
         running.sort_by_key(|entry| entry.usage);
-        let mut free_bytes = self.limit_bytes;
         for entry in running {
             if entry.usage.byte_count <= free_bytes {
                 free_bytes -= entry.usage.byte_count;
@@ -142,20 +140,6 @@ impl ViewMemory {
                 sender.send(()).ok();
             }
         }
-    }
-}
-
-/// The memory for the computation of one snapshot.
-pub(crate) struct SnapshotGrant<'a> {
-    memory: &'a ViewMemory,
-    pub limit_bytes: usize,
-    /// The part of `limit_bytes` beyond the free bytes.
-    borrowed_bytes: usize,
-}
-
-impl Drop for SnapshotGrant<'_> {
-    fn drop(&mut self) {
-        self.memory.state.lock().borrowed_bytes -= self.borrowed_bytes;
     }
 }
 
@@ -184,9 +168,6 @@ impl Drop for Registration<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-    use std::sync::atomic::{AtomicUsize, Ordering};
-
     use tidemark_repr::CollectionId;
 
     use super::*;
@@ -204,34 +185,24 @@ mod tests {
     }
 
     #[test]
-    fn the_default_limit_applies_only_while_the_machine_is_short_of_memory() {
-        let available_bytes = Arc::new(AtomicUsize::new(6 * GIB));
-        let shared_bytes = available_bytes.clone();
-        let memory = ViewMemory::with_machine(None, 64 * GIB, move || shared_bytes.load(Ordering::Relaxed));
+    fn only_a_lasting_shortage_of_the_node_stops_the_largest_view() {
+        let node = NodeMemory::create();
+        node.get_pool().set_limit_bytes(60 * GIB);
+        let memory = ViewMemory::new(node, None);
         let mut views = [(0, 40), (1, 17)].map(|(index, size)| register_view(&memory, index, size, false).unwrap());
-        assert_eq!(list_stops(&memory, &mut views), [false, false]);
-        available_bytes.store(2 * GIB, Ordering::Relaxed);
-        assert!(register_view(&memory, 2, 1, false).is_none());
+        for used_gib in [[61; TOLERATED_SHORTAGE_COUNT], [59; _], [61; _]].concat() {
+            node.get_pool().record_sample(used_gib * GIB);
+            assert_eq!(list_stops(&memory, &mut views), [false, false]);
+        }
         assert_eq!(list_stops(&memory, &mut views), [true, false]);
     }
 
     #[test]
     fn a_pending_partition_yields_to_larger_ones_that_serve() {
-        let memory = ViewMemory::with_machine(Some(10 * GIB), 64 * GIB, || 50 * GIB);
+        let memory = ViewMemory::new(NodeMemory::create(), Some(10 * GIB));
         let mut views = [(0, 5, false), (1, 2, true), (2, 4, false)]
             .map(|(index, size, is_pending)| register_view(&memory, index, size, is_pending).unwrap());
         assert!(register_view(&memory, 3, 1, true).is_none() && register_view(&memory, 3, 2, false).is_none());
         assert_eq!(list_stops(&memory, &mut views), [false, true, false]);
-    }
-
-    #[test]
-    fn concurrent_snapshots_borrow_the_available_memory_once() {
-        // Of the available memory, 15 GiB exceed one and a half reserves.
-        let memory = ViewMemory::with_machine(Some(10 * GIB), 56 * GIB, || 18 * GIB);
-        let _view = register_view(&memory, 0, 8, false);
-        for _ in 0..2 {
-            let grants = [(); 3].map(|()| memory.grant_snapshot());
-            assert_eq!(grants.each_ref().map(|grant| grant.limit_bytes), [12 * GIB, 5 * GIB, 2 * GIB]);
-        }
     }
 }

@@ -11,6 +11,7 @@ use tidemark_dataplane::PartitionHost;
 use tidemark_protocol::control::Report;
 use tidemark_protocol::load::{SAMPLE_INTERVAL, SATURATED_PERCENT, collect_sizes};
 use tidemark_repr::PartitionId;
+use tidemark_repr::memory::{MemoryClass, MemoryPart, MemoryPool, NodeMemory};
 use tidemark_runtime::pool::{self, Task};
 use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tidemark_timeline::WorkerFrontiers;
@@ -155,7 +156,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
     let streams = StreamClient::with_shared_budget(&context);
     let worker = Arc::new(Worker {
         host: host.clone(),
-        view_memory: ViewMemory::new(config.total_view_memory_limit_bytes),
+        view_memory: ViewMemory::new(NodeMemory::get_current(), config.total_view_memory_limit_bytes),
         view_snapshots: SnapshotBudget::new(streams.clone()),
         replay_snapshots: SnapshotBudget::new(streams.clone()),
         input_sinces: InputSinces::new(IntrospectionClient::new(&context)),
@@ -169,7 +170,7 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         config,
     });
     control.send_report(Report::Utilizations(BTreeMap::new()));
-    control.send_report(Report::CopyCapacity(worker.config.copy_bytes));
+    control.send_report(Report::CopyCapacity(MemoryPart::Copies.bound_bytes(worker.config.copy_bytes)));
     // Without a published timestamp, every view would start from its creation.
     control.wait_until_published(1).await;
     let mut placements = Placements {
@@ -211,7 +212,11 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
                 is_near_limit = worker.view_memory.get_free_bytes() < worker.view_memory.get_limit_bytes() / 2;
                 placements.report_loads();
             }
-            _ = memory_timer.tick(), if is_near_limit => worker.view_memory.enforce_limit(),
+            _ = memory_timer.tick() => {
+                if is_near_limit || MemoryPool::get_current().get_excess_bytes(MemoryClass::Spillable) > 0 {
+                    worker.view_memory.enforce_limit();
+                }
+            }
             changed = published_watch.changed() => {
                 changed.context("the feed of published timestamps has ended")?;
                 let pace = control.get_pace();

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use tidemark_repr::memory::MemoryPart;
+
 use crate::GroupId;
 use crate::disk_space::DiskSpace;
 use crate::host::Replicas;
@@ -14,7 +16,7 @@ use crate::replica::Replica;
 /// Users and healthy followers read an entry within this time of its commit.
 const BUDGET_INTERVAL: Duration = Duration::from_millis(500);
 /// The bodies that all logs keep in memory for longer than [`BUDGET_INTERVAL`] after their commit.
-const CACHE_BYTES: u64 = 32 << 20;
+const CACHE_BYTES: usize = 32 << 20;
 /// The entries that all logs may have after their snapshots. Their slots in the index take 28 MiB.
 const MAX_ENTRY_COUNT: u64 = 1 << 19;
 /// A snapshot that only frees slots may cost this much per slot. A log with fewer entries has an index of less than 6 %
@@ -39,7 +41,7 @@ pub async fn enforce_budgets(replicas: Replicas, disk_space: Arc<DiskSpace>) {
         for replica in &replicas {
             let end_index = previous_commits.insert(replica.id, count_committed_entries(replica)).unwrap_or(0);
             let mut index = replica.wal.lock_index();
-            index.evict_bodies(CACHE_BYTES / replicas.len() as u64, end_index);
+            index.evict_bodies((MemoryPart::LogCache.bound_bytes(CACHE_BYTES) / replicas.len()) as u64, end_index);
             index.release_capacity();
         }
         let usages: Vec<_> = replicas.iter().map(|replica| measure_usage(replica)).collect();

@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use tidemark_columnar::{Column, ColumnBatch};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::limits::RowCount;
-use tidemark_repr::memory::MemoryAccount;
+use tidemark_repr::memory::{MemoryAccount, MemoryClass, MemoryPool, SMALL_RESERVATION_BYTES};
 use tidemark_repr::work::{charge_rows, charge_work, estimate_row_work};
 use tidemark_repr::{
     Datum, Datums, Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp, WorkingSet,
@@ -38,21 +38,33 @@ pub(crate) const BATCH_BYTES: usize = 32 << 10;
 pub struct Limits {
     /// Bounds the memory of all operators with the output of one step. Exceeding it gives 53200.
     pub memory_limit_bytes: usize,
+    /// Up to this size, the evaluation continues whatever the node's pool has left.
+    pub exempt_bytes: usize,
+    /// Beyond `exempt_bytes`, the evaluation gives 53200 once the pool has no memory for this class.
+    pub memory_class: MemoryClass,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { memory_limit_bytes: usize::MAX }
+        Self { exempt_bytes: usize::MAX, ..Self::new(usize::MAX) }
     }
 }
 
 impl Limits {
+    /// Returns the limits of a query or of the build of a view.
+    pub fn new(memory_limit_bytes: usize) -> Self {
+        Self { memory_limit_bytes, exempt_bytes: SMALL_RESERVATION_BYTES, memory_class: MemoryClass::Query }
+    }
+
     /// Fails if `used_bytes` exceeds the limit.
     pub(crate) fn check_usage(&self, used_bytes: usize) -> SqlResult<()> {
         if used_bytes > self.memory_limit_bytes {
             let limit = self.memory_limit_bytes;
             let message = format!("the evaluation exceeds the memory limit of {limit} bytes");
             return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message));
+        }
+        if used_bytes > self.exempt_bytes {
+            return MemoryPool::get_current().check_allocation(self.memory_class, 0);
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidemark_catalog::DATABASE_NAME;
 use tidemark_protocol::sessions::{Signal, SignalAuthority};
+use tidemark_repr::memory::{MemoryClass, MemoryPool};
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, decode_utf8};
 use tidemark_runtime::net::TcpStream;
 use tidemark_runtime::timing::{LONG_CALL_TIMEOUT, OPERATION_TIMEOUT};
@@ -151,6 +152,9 @@ impl Handshake<'_> {
         let mut values = apply_parameters(Values::new_for_role(&snapshot.catalog, &user.name)?, parameters)?;
         values.assume_role(&snapshot.catalog)?;
         let reserved_count = if role.is_superuser { RESERVED_CONNECTION_COUNT } else { 0 };
+        // A superuser can still connect to end other sessions.
+        let memory_class = if role.is_superuser { MemoryClass::Cut } else { MemoryClass::Serving };
+        MemoryPool::get_current().check_allocation(memory_class, 0)?;
         let max_connections = self.frontend.config.max_connections;
         let registration = self.frontend.sessions.register(user, self.peer, max_connections + reserved_count);
         let registration = registration.ok_or_else(|| {

@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use quick_cache::OptionsBuilder;
 use tidemark_repr::SqlResult;
+use tidemark_repr::memory::MemoryPart;
 
 use crate::statement::{Parsed, run_planning};
 
@@ -72,7 +73,7 @@ impl Default for StatementCache {
         let options = OptionsBuilder::new()
             .shards(SHARD_COUNT)
             .estimated_items_capacity(ESTIMATED_ENTRY_COUNT)
-            .weight_capacity(CAPACITY_BYTES)
+            .weight_capacity(MemoryPart::Plans.bound_bytes(CAPACITY_BYTES as usize) as u64)
             .build()
             .expect("both capacities are set");
         Self(Arc::new(Entries::with_options(options, EntryWeighter, Default::default(), Default::default())))

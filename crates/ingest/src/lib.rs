@@ -16,11 +16,11 @@ mod checkpoint;
 mod closed_replicas;
 mod frontiers;
 mod load;
+mod memory_grants;
 mod protocol;
 mod replica;
 mod tables;
 mod worker;
-mod write_memory;
 
 use tidemark_client::NodeContext;
 use tidemark_runtime::ThreadPriority;
@@ -40,10 +40,10 @@ pub struct Config {
     /// Writes are refused while this many bytes wait for one log.
     #[arg(long, env = "TIDEMARK_MAX_QUEUED_WRITE_BYTES", default_value_t = 128 << 20)]
     pub max_queued_write_bytes: usize,
-    /// Writes other than deletions are refused while the worker's resident memory exceeds this. The default is 15/16
-    /// of the machine's memory or of the cgroup's limit.
-    #[arg(long, default_value_t = write_memory::select_write_memory_limit())]
-    pub write_memory_limit_bytes: u64,
+    /// Writes other than deletions wait, and are then refused, if they would take the worker's memory beyond this
+    /// [default: --memory-limit-bytes less an eighth, or less 512 MiB if that is more].
+    #[arg(long)]
+    pub write_memory_limit_bytes: Option<usize>,
     /// The priority of the threads that validate writes and apply cuts: normal, batch, batch+N or idle.
     // `batch` lets readers preempt these threads. It is off because they are on the path of every
     // acknowledgment; try it when reads wait for cores (journal/decisions/log-throughput.md).

@@ -39,7 +39,7 @@ async fn wait_for_recovery(have_logs_caught_up: impl Fn() -> bool, read_resident
 pub(crate) async fn report_loads(context: &WorkerContext) {
     wait_for_recovery(|| context.frontiers.have_logs_caught_up(), || read_resident_bytes().unwrap_or(0)).await;
     loop {
-        let free_bytes = context.config.write_memory_limit_bytes.saturating_sub(read_resident_bytes().unwrap_or(0));
+        let free_bytes = context.memory_grants.get_free_bytes().upsert_bytes as u64;
         context.control.send_report(Report::Loads { loads: Vec::new(), free_bytes });
         context.control.send_report(Report::Sizes(collect_sizes(&context.host.list_statuses())));
         tokio::time::sleep(SAMPLE_INTERVAL).await;

@@ -159,6 +159,12 @@ impl Tables {
         self.tables.get(&partition).map_or(0, |table| table.store.get_stats().get_history_bytes())
     }
 
+    /// Returns the memory of `row_count` average rows of `partition`, and at most that of all its rows.
+    pub fn estimate_row_bytes(&self, partition: PartitionId, row_count: usize) -> usize {
+        let stats = self.tables.get(&partition).map(|table| table.store.get_stats());
+        stats.map_or(0, |stats| stats.live_bytes / stats.row_count.max(1) * row_count.min(stats.row_count))
+    }
+
     /// Adds a partition that was loaded from a checkpoint.
     pub fn insert_table(&mut self, partition: PartitionId, table: Table) {
         self.tables.insert(partition, table);

@@ -12,19 +12,24 @@ use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, IncarnationSource, 
 use tidemark_dataplane::PartitionHost;
 use tidemark_protocol::control::{LogStatus, Report};
 use tidemark_protocol::write::{LogAdminRequest, LogReplicaStatus, MAX_SUBMISSION_BYTES, WriteRequest, WriteResponse};
+use tidemark_repr::memory::MemoryPart;
 use tidemark_repr::{LogId, LogPosition, PartitionId, Timestamp};
 use tidemark_runtime::{Service, serve_requests};
 use tidemark_timeline::CutHistory;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::Instant;
 
 use crate::Config;
 use crate::closed_replicas::follow_closed_replicas;
 use crate::frontiers::FrontierReporter;
 use crate::load::report_loads;
-use crate::replica::ReplicaHandle;
+use crate::memory_grants::MemoryGrants;
+use crate::replica::{ReplicaHandle, is_memory_failure};
 
 /// The pause before a log is opened again after an error of its disk. Each attempt logs an error.
 const OPEN_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
+/// The same after a replica has not fitted the memory. Each attempt delays the writes of the other logs.
+const MEMORY_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(15);
 
 /// What the replicas of one worker share.
 pub struct WorkerContext {
@@ -36,6 +41,10 @@ pub struct WorkerContext {
     pub host: PartitionHost,
     /// Reports the tables' uppers.
     pub frontiers: FrontierReporter,
+    /// Admits writes by the memory of their replicas.
+    pub(crate) memory_grants: Arc<MemoryGrants>,
+    /// One permit for each byte of the writes that may wait for memory.
+    pub delayed_write_bytes: Arc<Semaphore>,
     /// Receives the errors that stop the worker.
     pub failures: mpsc::Sender<anyhow::Error>,
     /// Receives the errors that stop only one replica, which sends at most one.
@@ -56,6 +65,8 @@ struct Worker {
     preexisting_logs: BTreeSet<LogId>,
     /// The logs whose replica has failed in this process.
     restarted_logs: RwLock<BTreeSet<LogId>>,
+    /// When each replica that has not fitted the memory may start again.
+    retry_times: RwLock<BTreeMap<LogId, Instant>>,
 }
 
 /// Runs the worker until a replica violates an invariant or another process supersedes it.
@@ -78,7 +89,18 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
     let (failures, mut failure) = mpsc::channel(1);
     let (storage_failures, storage_failure_receiver) = mpsc::unbounded_channel();
     let frontiers = FrontierReporter::new(control.clone(), host.clone());
-    let context = Arc::new(WorkerContext { config, control, host, frontiers, failures, storage_failures });
+    let context = Arc::new(WorkerContext {
+        memory_grants: Arc::new(MemoryGrants::new(control.clone(), config.write_memory_limit_bytes)),
+        delayed_write_bytes: Arc::new(Semaphore::new(
+            MemoryPart::DelayedWrites.bound_bytes(config.max_queued_write_bytes),
+        )),
+        config,
+        control,
+        host,
+        frontiers,
+        failures,
+        storage_failures,
+    });
     let log_directory = node.data_directory.join("logs");
     let worker = Arc::new(Worker {
         context: context.clone(),
@@ -89,6 +111,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         removal_errors: RwLock::default(),
         preexisting_logs,
         restarted_logs: RwLock::default(),
+        retry_times: RwLock::default(),
     });
     let (router, administered) = (worker.clone(), worker.clone());
     let handle_admin_request = move |request| std::future::ready(administered.handle_admin_request(&request));
@@ -96,6 +119,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         () = serve_requests(&node.network, Service::Write, move |request| router.route_request(request)) => Ok(()),
         () = serve_requests(&node.network, Service::Admin, handle_admin_request) => Ok(()),
         () = context.frontiers.follow_publications() => Ok(()),
+        () = context.memory_grants.exchange_grants(&node.network) => Ok(()),
         () = report_loads(&context) => Ok(()),
         () = follow_closed_replicas(context.host.get_history_client()) => Ok(()),
         result = worker.follow_metadata(storage_failure_receiver) => result,
@@ -176,12 +200,15 @@ impl Worker {
 
     async fn close_failed_replica(&self, log: LogId, error: &anyhow::Error) {
         self.restarted_logs.write().insert(log);
+        if is_memory_failure(error) {
+            self.retry_times.write().insert(log, Instant::now() + MEMORY_RETRY_INTERVAL);
+        }
         self.record_storage_error(log, format!("{error:#}"));
         self.stop_replica(log).await;
     }
 
     fn record_storage_error(&self, log: LogId, error: String) {
-        tracing::error!(%log, "{error}; repair the disk or free disk space, and the replica starts by itself");
+        tracing::error!(%log, "{error}; repair the disk or free disk space or memory, and the replica starts by itself");
         self.storage_errors.write().insert(log, error);
         self.raft.set_group_failed(GroupId::Log(log), true);
         self.context.control.report_log_status(LogStatus {
@@ -213,7 +240,9 @@ impl Worker {
         let list_partitions = |log| list_tables(metadata, log).map(|(partition, _)| partition).collect::<BTreeSet<_>>();
         let partitions = assigned.keys().map(|&&log| (log, list_partitions(log))).collect();
         self.context.frontiers.set_partitions(metadata.version, partitions);
+        self.retry_times.write().retain(|_, retry_time| Instant::now() < *retry_time);
         let missing = assigned.into_iter().filter(|(log, _)| !self.replicas.read().contains_key(log));
+        let missing = missing.filter(|(log, _)| !self.retry_times.read().contains_key(log));
         let starts: Vec<_> = missing.map(|(&log, descriptor)| self.start_replica(log, descriptor)).collect();
         let results = futures::future::join_all(starts).await;
         let mut removal_errors = BTreeMap::new();
@@ -246,6 +275,15 @@ impl Worker {
         }
     }
 
+    /// Returns the size of the entries that one log may keep in memory once they are on disk.
+    fn compute_cache_bytes(&self) -> u64 {
+        let (metadata, node) = (self.context.control.get_metadata(), self.context.control.get_node_id());
+        let log_count = metadata.logs.values().filter(|log| log.replicas.contains(&node)).count();
+        GroupOptions::default()
+            .cache_bytes
+            .min((MemoryPart::LogCache.bound_bytes(usize::MAX) / log_count.max(1)) as u64)
+    }
+
     async fn start_replica(&self, log: LogId, descriptor: &LogDescriptor) -> anyhow::Result<()> {
         let is_restart = self.restarted_logs.read().contains(&log);
         let config = GroupConfig {
@@ -257,7 +295,11 @@ impl Worker {
             is_founder: !descriptor.is_initialized && !self.preexisting_logs.contains(&log) && !is_restart,
             known_committed: if descriptor.is_initialized { self.fetch_cut_position(log).await } else { None },
             // The sequencer bounds the uncommitted bytes, and admits one transaction of any valid size.
-            options: GroupOptions { pending_bytes: 2 * MAX_SUBMISSION_BYTES as u64, ..GroupOptions::default() },
+            options: GroupOptions {
+                pending_bytes: 2 * MAX_SUBMISSION_BYTES as u64,
+                cache_bytes: self.compute_cache_bytes(),
+                ..GroupOptions::default()
+            },
         };
         let group = match self.raft.open_group(config).await {
             Ok(group) => group,

@@ -12,6 +12,7 @@ pub mod coordinator;
 pub mod feed_frame;
 pub mod history;
 pub mod load;
+pub mod memory_grant;
 pub mod node;
 pub mod operation;
 pub mod oracle;

@@ -31,6 +31,7 @@ pub mod fs;
 pub mod huge_pages;
 mod identity;
 pub mod memory_limit;
+pub mod memory_sampler;
 pub mod net;
 pub mod pool;
 pub mod process;

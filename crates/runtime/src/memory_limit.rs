@@ -2,10 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
-/// Returns the least of the machine's memory and the limits of this process's cgroups. Only Linux reports them.
-pub fn read_memory_limit_bytes() -> Option<usize> {
+/// Returns the default of `--memory-limit-bytes`, from the least of the machine's memory and the limits of this process's
+/// cgroups. Only Linux reports them.
+pub fn read_default_limit_bytes() -> Option<usize> {
     return_if_simulated!(None);
-    find_memory_limit(|path| std::fs::read_to_string(path).ok())
+    find_memory_limit(|path| std::fs::read_to_string(path).ok()).map(subtract_margin)
+}
+
+/// Leaves a margin for the pool's reserves above its limit, and for the operating system.
+fn subtract_margin(total_bytes: usize) -> usize {
+    total_bytes - (total_bytes / 5).min(total_bytes / 32 + (768 << 20))
 }
 
 /// Returns how much more memory the machine and all cgroups of this process can provide. Only Linux reports that.

@@ -15,7 +15,7 @@ pub fn read_wall_clock() -> Duration {
 
 /// Returns the resident memory of this process, if the system reports it.
 pub fn read_resident_bytes() -> Option<u64> {
-    return_if_simulated!(None);
+    return_if_simulated!(Some(Process::get_current().measure_resident_bytes()));
     memory_stats::memory_stats().map(|statistics| statistics.physical_mem as u64)
 }
 

@@ -30,6 +30,9 @@ pub const STATUS_TIMEOUT: Duration = Duration::from_millis(750);
 /// The longest wait for one handshake or small request, which covers several round trips between continents.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The longest wait for memory. Changes can move to disk 2 s after their commit.
+pub const SPILL_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The longest wait for a request that carries megabytes, or that may span a change of leader.
 pub const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -26,7 +26,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     types.extend([Ingest, ReplicatedCompute, UnreplicatedCompute, Serving].map(|target| (Replacement, target)));
     types.extend([ClusterPowerLoss, Restore, Fork, DelayedOracleRequests].map(|kind| (kind, CoordinatorLeader)));
     types.extend([CoordinatorLeader, Ingest, ReplicatedCompute, Frontend, Serving].map(|target| (Burst, target)));
-    types.push((EmptyFullDisk, Ingest));
+    types.extend([(EmptyFullDisk, Ingest), (ScarceMemory, Ingest)]);
     types.extend([(StalledPublication, CoordinatorLeader), (PausedCommit, Frontend)]);
     types.extend([CoordinatorFollower, Ingest].map(|target| (StartOnFullDisk, target)));
     types

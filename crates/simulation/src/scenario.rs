@@ -187,6 +187,10 @@ impl Scenario {
         if !needs_space && environment.free_disk_bytes == SMALL_DISK_BYTES {
             environment.free_disk_bytes = TINY_DISK_BYTES;
         }
+        // The table that fills the memory would fill a small disk first.
+        if defaults.schedule.iter().flatten().any(|fault| fault.kind == FaultKind::ScarceMemory) {
+            environment.free_disk_bytes = defaults.environment.free_disk_bytes;
+        }
         let mut schedule = if has_repartitioning { add_repartitioning(defaults.schedule) } else { defaults.schedule };
         if topology.coordinator_count > MIN_REDUNDANT_COUNT && rand::random() {
             let (kind, target) = (FaultKind::CoordinatorGrowth, Target::CoordinatorLeader);

@@ -508,13 +508,33 @@ impl Partition {
         drop(dropped);
     }
 
+    /// Lists the columns of the indexes that [`Partition::build_indexes`] has not completed.
+    pub fn list_incomplete_indexes(&self) -> Vec<Vec<usize>> {
+        let state = self.state.read();
+        state.table.indexes.iter().filter(|index| !index.is_complete()).map(|index| index.columns.to_vec()).collect()
+    }
+
+    /// Frees the items of the incomplete indexes, and if `includes_complete` of all that no scan uses. They must be built
+    /// again. Returns the freed bytes.
+    pub fn clear_indexes(&self, includes_complete: bool) -> usize {
+        let old_bytes = self.row_memory.get_bytes();
+        let mut state = self.state.write();
+        let _scope = self.row_memory.enter();
+        let is_cleared = |index: &&mut OrderedIndex| (includes_complete || !index.is_complete()) && !index.is_in_use();
+        let clear_index = |index: &mut OrderedIndex| std::mem::replace(index, OrderedIndex::new(&index.columns));
+        let cleared: Vec<_> = state.table.indexes.iter_mut().filter(is_cleared).map(clear_index).collect();
+        drop(state);
+        drop(cleared);
+        old_bytes.saturating_sub(self.row_memory.get_bytes())
+    }
+
     /// Adds about `entry_limit` existing entries to the incomplete indexes. Returns whether all
     /// indexes are complete.
     pub fn build_indexes(&self, entry_limit: usize) -> bool {
         let mut state = self.state.write();
         let _scope = self.row_memory.enter();
         for _ in 0..entry_limit.div_ceil(WRITE_CHUNK_ENTRY_COUNT) {
-            if !state.table.continue_index_build(WRITE_CHUNK_ENTRY_COUNT) {
+            if !state.table.continue_index_build(WRITE_CHUNK_ENTRY_COUNT.min(entry_limit)) {
                 break;
             }
             RwLockWriteGuard::bump(&mut state);

@@ -41,6 +41,7 @@ pub struct ProcessOptions {
     pub port_offset: u16,
     pub advertised_port: u16,
     pub should_initialize: bool,
+    pub memory_limit_bytes: Option<usize>,
     pub history_budget_bytes: Option<usize>,
     pub history_quota_bytes: Option<usize>,
 }
@@ -163,6 +164,7 @@ impl Cluster {
             port_offset: 0,
             advertised_port: PROXY_PORT,
             should_initialize: false,
+            memory_limit_bytes: None,
             history_budget_bytes: self.options.exceeds_history_budget.then_some(SMALL_HISTORY_BUDGET_BYTES),
             history_quota_bytes: None,
         }
@@ -219,6 +221,7 @@ impl Cluster {
             arguments.push("--cache-bytes=0".into());
         }
         if matches!(role, "ingest" | "compute") {
+            arguments.extend(options.memory_limit_bytes.map(|limit| format!("--memory-limit-bytes={limit}")));
             arguments.extend(options.history_budget_bytes.map(|limit| format!("--history-budget-bytes={limit}")));
             arguments.extend(options.history_quota_bytes.map(|limit| format!("--history-quota-bytes={limit}")));
         }

@@ -181,6 +181,9 @@ pub enum FaultKind {
     /// A frontend is paused before it reads a `COMMIT`, for longer than the check of that commit on another one takes.
     #[value(skip)]
     PausedCommit,
+    /// In a second deployment, a table, an index and a view fill the memory of a follower and of a compute worker.
+    #[value(skip)]
+    ScarceMemory,
 }
 
 impl FaultKind {

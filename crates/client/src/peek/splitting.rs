@@ -126,7 +126,7 @@ impl SplitPeeks {
         let merge_next = |Merge { part_count, aggregation }: &Merge| {
             let rows = concatenate_batches(answers.by_ref().take(*part_count));
             let Some((reduce, memory_limit_bytes)) = aggregation else { return Ok(rows) };
-            let limits = Limits { memory_limit_bytes: *memory_limit_bytes };
+            let limits = Limits::new(*memory_limit_bytes);
             evaluate_operator_with_limits(reduce, &[&rows], limits)
         };
         self.merges.iter().map(merge_next).collect()

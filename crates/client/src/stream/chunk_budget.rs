@@ -8,12 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidemark_repr::Timestamp;
+use tidemark_repr::memory::MemoryPart;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 const BUDGET_BYTES: usize = 256 << 20;
-/// A share of this size has no limit, so one timestamp arrives while another is processed, whatever their sizes.
-const MAX_SHARE_BYTES: usize = BUDGET_BYTES / 2;
 /// A new share exceeds its estimate by this fraction, so that most never grow.
 const HEADROOM_DIVISOR: usize = 16;
 /// A share expires, so that endless computations delay the other streams and do not stop them. A step over the largest
@@ -26,15 +25,22 @@ pub(super) struct ChunkBudget {
     /// One permit per byte.
     bytes: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
+    /// A share of this size has no limit, so one timestamp arrives while another is processed, whatever their sizes.
+    max_share_bytes: usize,
 }
 
 impl ChunkBudget {
     pub fn new() -> Self {
-        Self { bytes: Arc::new(Semaphore::new(BUDGET_BYTES)), overdraft: Arc::new(Semaphore::new(1)) }
+        let budget_bytes = MemoryPart::Chunks.bound_bytes(BUDGET_BYTES);
+        Self {
+            max_share_bytes: budget_bytes / 2,
+            bytes: Arc::new(Semaphore::new(budget_bytes)),
+            overdraft: Arc::new(Semaphore::new(1)),
+        }
     }
 
     fn try_take_bytes(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
-        self.bytes.clone().try_acquire_many_owned(byte_count.min(MAX_SHARE_BYTES) as u32).ok()
+        self.bytes.clone().try_acquire_many_owned(byte_count.min(self.max_share_bytes) as u32).ok()
     }
 }
 
@@ -62,7 +68,7 @@ impl ChunkReservation {
             self.share = bytes.map(|bytes| Share { bytes, overdraft: None, timestamp, taken_at: Instant::now() });
             return self.share.is_some();
         };
-        let missing_bytes = byte_count.min(MAX_SHARE_BYTES).saturating_sub(share.bytes.num_permits());
+        let missing_bytes = byte_count.min(budget.max_share_bytes).saturating_sub(share.bytes.num_permits());
         if let Some(added) = budget.try_take_bytes(missing_bytes) {
             share.bytes.merge(added);
             share.overdraft = None;

@@ -2,7 +2,7 @@
 //!
 //! The size of a snapshot is unknown until it has arrived, and one that stopped receiving would stop the others of its
 //! scan. So all start at once and share a budget. One that does not fit is discarded, and starts again with one of a few
-//! slots, which have no limit, or within the budget beside fewer others.
+//! slots, which only the node's pool limits, or within the budget beside fewer others.
 //!
 //! # Invariant
 //!
@@ -14,6 +14,7 @@ use std::sync::Arc;
 use tidemark_client::{StreamAdvance, StreamClient, StreamError, UpdateStream};
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::Timestamp;
+use tidemark_repr::memory::MemoryPart;
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, LONG_CALL_TIMEOUT, MAINTENANCE_INTERVAL};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -50,7 +51,7 @@ pub(crate) struct SnapshotBudget {
 
 impl SnapshotBudget {
     pub fn new(client: StreamClient) -> Self {
-        let counts = [BUDGET_BYTES, SLOT_COUNT, RETRY_CONCURRENCIES[0] as usize];
+        let counts = [MemoryPart::Snapshots.bound_bytes(BUDGET_BYTES), SLOT_COUNT, RETRY_CONCURRENCIES[0] as usize];
         let [bytes, slots, retry_permits] = counts.map(|count| Arc::new(Semaphore::new(count)));
         Self { client, bytes, slots, retry_permits }
     }
@@ -112,7 +113,7 @@ impl SnapshotBudget {
     /// Waits for a turn after `retry_count` retries, and then until half of the budget is free.
     async fn wait_for_retry(&self, retry_count: usize) -> impl Send {
         let permit = self.retry_permits.acquire_many(RETRY_CONCURRENCIES[0] / RETRY_CONCURRENCIES[retry_count]).await;
-        while self.bytes.available_permits() < BUDGET_BYTES / 2 {
+        while self.bytes.available_permits() < MemoryPart::Snapshots.bound_bytes(BUDGET_BYTES) / 2 {
             tokio::time::sleep(MAINTENANCE_INTERVAL).await;
         }
         permit

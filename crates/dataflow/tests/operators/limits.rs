@@ -39,7 +39,7 @@ fn plans_that_cannot_be_maintained_are_refused() {
 #[test]
 fn the_memory_limit_bounds_output_and_state() {
     for plan in [create_endless_series(), create_endless_series().distinct()] {
-        let limits = Limits { memory_limit_bytes: 100_000 };
+        let limits = Limits::new(100_000);
         let error = Dataflow::new(&plan).unwrap().with_limits(limits).step(1).unwrap_err();
         assert_eq!(error.state, SqlState::OUT_OF_MEMORY);
     }
@@ -53,7 +53,7 @@ fn the_snapshot_of_a_top_k_needs_little_more_memory_than_its_state() {
     let build_row = |value| Row::pack([Datum::Int(value % 10), Datum::Int(value), Datum::Null, Datum::Text(&label)]);
     let snapshot = UpdateBatch::new(1, (0..20_000).map(|value| (build_row(value), 1)).collect());
     let compute_snapshot = |memory_limit_bytes| {
-        let mut dataflow = Dataflow::new(&plan).unwrap().with_limits(Limits { memory_limit_bytes });
+        let mut dataflow = Dataflow::new(&plan).unwrap().with_limits(Limits::new(memory_limit_bytes));
         dataflow.push(0, &snapshot).unwrap();
         let expected_rows: RowBatch = (19_990..20_000).map(|value| (build_row(value), 1)).collect();
         assert_eq!(dataflow.step(1).unwrap().rows.consolidate(), expected_rows.consolidate());

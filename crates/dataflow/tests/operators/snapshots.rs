@@ -56,7 +56,7 @@ fn shards_compute_the_same_snapshot_and_hand_over_their_state() {
 #[test]
 fn the_memory_limit_bounds_the_state_of_shards_and_the_streamed_output() {
     for plan in [create_reduce(create_self_join(), &[], vec![]), get_table(0)] {
-        let limits = Limits { memory_limit_bytes: 1 << 20 };
+        let limits = Limits::new(1 << 20);
         let mut dataflow = Dataflow::new_sharded(&plan, SHARD_COUNT, &ThreadExecutor).unwrap().with_limits(limits);
         assert_eq!(step_all_rows(&mut dataflow, 1, 1).unwrap_err().state, SqlState::OUT_OF_MEMORY);
     }

@@ -19,6 +19,7 @@ use tidemark_client::{ClusterView, LookupMonitor};
 use tidemark_expr::ScalarExpr;
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::memory::MemoryPart;
 use tidemark_repr::{PartitionId, RowBatch, Timestamp};
 use tidemark_store::{Partition, Selection, prefetch_lookups};
 
@@ -79,7 +80,8 @@ pub struct PartitionCache {
 
 impl PartitionCache {
     /// Creates an empty cache. The current runtime maintains it for the demands of `lookups`, until the last clone is dropped.
-    pub fn start(cluster: impl Into<ClusterView>, lookups: &LookupMonitor, config: CacheConfig) -> Self {
+    pub fn start(cluster: impl Into<ClusterView>, lookups: &LookupMonitor, mut config: CacheConfig) -> Self {
+        config.cache_bytes = MemoryPart::Copies.bound_bytes(config.cache_bytes);
         let entries = Arc::<Entries>::default();
         if config.cache_bytes > 0 {
             tidemark_runtime::spawn(controller::run_controller(

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use tidemark_client::HistorySource;
 use tidemark_protocol::replica::Refusal;
-use tidemark_repr::memory::{MemoryAccount, MemoryKind};
-use tidemark_repr::{Diff, PartitionId, SqlError, SqlState, Stage, Timestamp, UpdateBatch, work};
+use tidemark_repr::memory::{MemoryAccount, MemoryClass, MemoryKind, MemoryPool};
+use tidemark_repr::{Diff, PartitionId, Stage, Timestamp, UpdateBatch, work};
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_store::{Changes, Partition, Scan, Selection};
 use tokio::sync::Semaphore;
@@ -15,32 +15,27 @@ use crate::host::{HostState, Replica};
 
 /// The scans of a worker that read files at the same time. More would only divide the disk among them.
 const MAX_LOADING_SCAN_COUNT: usize = 8;
-/// Scans may use this much memory also under a smaller history budget.
-const MIN_SCAN_MEMORY_BYTES: usize = 1 << 30;
 
 /// Bounds the scans of a worker at times that are not in memory.
 pub(crate) struct ReadLimits {
     loading_slots: Semaphore,
     /// The rows that those scans have read and not returned.
     pub(super) account: Arc<MemoryAccount>,
-    limit_bytes: usize,
 }
 
 impl ReadLimits {
-    pub fn new(history_budget_bytes: usize) -> Self {
+    pub fn new() -> Self {
         Self {
             loading_slots: Semaphore::new(MAX_LOADING_SCAN_COUNT),
             account: Arc::new(MemoryAccount::new(MemoryKind::History)),
-            limit_bytes: history_budget_bytes.max(MIN_SCAN_MEMORY_BYTES),
         }
     }
 
     async fn add_changes(&self, mut scan: Scan, batches: Vec<UpdateBatch>, sign: Diff) -> Result<Scan, Refusal> {
-        if self.account.get_bytes() > self.limit_bytes {
-            let message = format!("the reads of history on disk exceed a worker's limit of {} bytes", self.limit_bytes);
-            let error = SqlError::new(SqlState::OUT_OF_MEMORY, message);
-            return Err(Refusal::Failed(error.with_hint("Select rows by key, or raise --history-budget-bytes.")));
-        }
+        // A scan's table of changes grows in large increments.
+        let required_bytes =
+            self.account.get_bytes() / 2 + batches.iter().map(UpdateBatch::get_byte_size).sum::<usize>();
+        MemoryPool::get_current().check_allocation(MemoryClass::Query, required_bytes).map_err(Refusal::Failed)?;
         let account = self.account.clone();
         let add_batches = move || {
             for batch in &batches {

@@ -4,6 +4,7 @@
 //! and changes are revoked only if the disk does not take them and no archive needs them.
 
 use tidemark_repr::Timestamp;
+use tidemark_repr::memory::{MemoryClass, MemoryPart, MemoryPool};
 use tidemark_store::SnapshotBytes;
 
 /// Changelogs keep this fraction of the budget whatever the versions take, so that spilled files are not tiny.
@@ -23,6 +24,13 @@ pub(super) struct HistoryUsage {
 }
 
 impl HistoryUsage {
+    /// Lowers the budget to what `pool` has left for history. Half a step remains, so that short transactions keep their holds.
+    pub fn fit_budget(self, pool: &MemoryPool) -> Self {
+        let attainable_bytes =
+            pool.get_attainable_bytes(MemoryClass::Spillable, self.changelog_bytes + self.version_bytes);
+        Self { budget_bytes: self.budget_bytes.min(attainable_bytes.max(pool.get_step_bytes() / 2)), ..self }
+    }
+
     pub fn is_above_budget(self) -> bool {
         self.changelog_bytes + self.version_bytes > self.budget_bytes
     }
@@ -53,7 +61,7 @@ impl HistoryUsage {
 
     /// Returns how many bytes of changes may wait for the disk.
     pub fn get_backlog_limit_bytes(self) -> usize {
-        MIN_SPILL_BACKLOG_BYTES.max(self.budget_bytes / 4)
+        MemoryPart::SpillBacklog.bound_bytes(MIN_SPILL_BACKLOG_BYTES.max(self.budget_bytes / 4))
     }
 }
 

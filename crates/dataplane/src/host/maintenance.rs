@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidemark_catalog::Catalog;
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::memory::MemoryPool;
 use tidemark_repr::{PartitionId, Timestamp, work};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, MAINTENANCE_INTERVAL};
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 
 use super::budget::HistoryUsage;
 use super::eviction::Eviction;
+use super::index_builds::IndexBuilds;
 use super::{HostState, Replica};
 use crate::history::{FilePurpose, FileRetention};
 
@@ -27,7 +29,6 @@ const PIN_DELAY_MS: u64 = 5_000;
 const REVIEWED_SNAPSHOT_COUNT: usize = 64;
 /// A round compacts about this many of the replicas that have no history. That only advances their since.
 const QUIET_REPLICA_COUNT: usize = 256;
-const INDEX_BUILD_ENTRY_COUNT: usize = 4096;
 /// Besides the checkpoint that it has, a log needs space for a second one, for as much log again, and for segments.
 const LOG_RESERVE_FACTOR: u64 = 3;
 
@@ -100,6 +101,7 @@ fn count_pending_bytes(host: &HostState, replicas: &[Arc<Replica>], compaction: 
 struct Maintenance {
     catalog: Arc<Catalog>,
     indexes_checked_at: Option<Instant>,
+    index_builds: IndexBuilds,
     /// The result of the previous round.
     usage: HistoryUsage,
     /// The running spill, if there is one.
@@ -130,13 +132,7 @@ impl Maintenance {
             && host.history.is_reserve_reached(self.usage.changelog_bytes as u64)
             && host.history.is_reserve_reached(count_pending_bytes(host, &replicas, &compaction));
         host.is_history_full.store(is_backlog_full || is_disk_full, Ordering::Relaxed);
-        let mut building: Vec<_> = replicas.iter().collect();
-        loop {
-            building.retain(|replica| !replica.build_indexes(INDEX_BUILD_ENTRY_COUNT));
-            if building.is_empty() || Instant::now() >= deadline {
-                break;
-            }
-        }
+        self.index_builds.build_indexes(&replicas, deadline);
     }
 
     fn update_indexes(&mut self, host: &HostState, replicas: &[Arc<Replica>]) {
@@ -192,6 +188,7 @@ impl Maintenance {
             usage.changelog_bytes += stats.changelog_bytes;
             usage.version_bytes += stats.version_bytes;
         }
+        let usage = usage.fit_budget(MemoryPool::get_current());
         metrics::gauge!("tidemark_live_bytes").set(live_bytes as f64);
         metrics::gauge!("tidemark_history_budget_bytes").set(usage.budget_bytes as f64);
         metrics::gauge!("tidemark_history_bytes").set((usage.changelog_bytes + usage.version_bytes) as f64);

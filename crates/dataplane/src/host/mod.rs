@@ -2,6 +2,7 @@
 
 mod budget;
 mod eviction;
+mod index_builds;
 mod maintenance;
 mod replica;
 mod restoration;
@@ -190,13 +191,13 @@ impl PartitionHost {
             snapshot_admissions: AdmissionQueue::new(config.scan_threads),
             build_admissions: AdmissionQueue::new(config.scan_threads),
             parking_slots: Arc::new(Semaphore::new(config.max_parked_peeks.min(Semaphore::MAX_PERMITS))),
-            scan_slots: peek::ScanSlots::new(),
+            scan_slots: peek::ScanSlots::new(archive_reporter.is_some()),
             delayed_connections: Mutex::default(),
             failures: Mutex::default(),
             has_registered: Notify::new(),
             history,
             history_server: HistoryServer::new(),
-            read_limits: ReadLimits::new(config.history_budget_bytes),
+            read_limits: ReadLimits::new(),
             complete_logs: Mutex::default(),
             is_history_full: AtomicBool::new(false),
             config,

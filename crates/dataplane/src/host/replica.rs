@@ -329,11 +329,20 @@ impl Replica {
         self.has_complete_indexes.store(false, Ordering::Relaxed);
     }
 
-    /// See [`Partition::build_indexes`]. It must not run concurrently with [`Self::update_indexes`].
-    pub fn build_indexes(&self, entry_limit: usize) -> bool {
-        let is_complete = self.has_complete_indexes.load(Ordering::Relaxed) || self.store.build_indexes(entry_limit);
-        self.has_complete_indexes.store(is_complete, Ordering::Relaxed);
-        is_complete
+    /// See [`Partition::list_incomplete_indexes`]. It must not run concurrently with [`Self::update_indexes`].
+    pub fn list_incomplete_indexes(&self) -> Vec<Vec<usize>> {
+        if self.has_complete_indexes.load(Ordering::Relaxed) {
+            return Vec::new();
+        }
+        let column_lists = self.store.list_incomplete_indexes();
+        self.has_complete_indexes.store(column_lists.is_empty(), Ordering::Relaxed);
+        column_lists
+    }
+
+    /// See [`Partition::clear_indexes`].
+    pub fn clear_indexes(&self, includes_complete: bool) -> usize {
+        self.has_complete_indexes.store(false, Ordering::Relaxed);
+        self.store.clear_indexes(includes_complete)
     }
 
     pub fn get_status(&self, node: NodeId, history: &HistoryDirectory) -> PartitionStatus {

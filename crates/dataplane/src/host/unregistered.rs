@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
+use tidemark_repr::memory::MemoryPool;
 use tidemark_repr::{PartitionId, Timestamp, work};
 use tidemark_store::Partition;
 
@@ -82,5 +83,5 @@ fn measure_usage(host: &HostState) -> HistoryUsage {
         usage.changelog_bytes += stats.changelog_bytes;
         usage.version_bytes += stats.version_bytes;
     }
-    usage
+    usage.fit_budget(MemoryPool::get_current())
 }

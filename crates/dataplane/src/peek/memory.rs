@@ -3,9 +3,13 @@
 //! The size of a scan's result is unknown until it ends. A scan therefore takes bytes from the budget of its size class as
 //! it grows. When the budget is used up it pauses, unless it gets one of the class's slots, which lets it grow to the end of
 //! the class. Only a later class can make the holder of a slot wait, so no scan waits for one that waits for it.
+//!
+//! The budgets shrink with the node's limit. A scan that the node's pool has no memory for waits for spills and
+//! other scans, and then fails with 53200.
 
+use tidemark_repr::memory::{MemoryClass, MemoryPart, MemoryPool};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
-use tidemark_runtime::timing::OPERATION_TIMEOUT;
+use tidemark_runtime::timing::{OPERATION_TIMEOUT, RETRY_INTERVAL, SPILL_TIMEOUT};
 use tidemark_runtime::{Message, Sender};
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::Instant;
@@ -20,9 +24,14 @@ const SIZE_CLASSES: [(usize, usize); 4] =
 const SLOTS_PER_CLASS: usize = 2;
 /// A scan takes this fraction of its size in advance, so that it seldom leaves its thread to take more.
 const GROWTH_DIVISOR: usize = 4;
+/// The sum of the classes above, with their slots.
+const TOTAL_BYTES: usize = 1 << 30;
+
 /// No request is read, and no large answer is queued, while the client leaves this much of its responses unread. With
 /// the largest answer it is less than the size at which the transport closes the connection.
-pub(super) const MAX_QUEUED_BYTES: usize = 64 << 20;
+pub(super) fn get_max_queued_bytes() -> usize {
+    MemoryPart::SendQueue.bound_bytes(64 << 20)
+}
 
 struct SizeClass {
     end_bytes: usize,
@@ -31,15 +40,18 @@ struct SizeClass {
 }
 
 /// The budgets and slots of a worker.
-pub(crate) struct ScanSlots([SizeClass; SIZE_CLASSES.len()]);
+pub(crate) struct ScanSlots([SizeClass; SIZE_CLASSES.len()], MemoryClass);
 
 impl ScanSlots {
-    pub fn new() -> Self {
-        Self(SIZE_CLASSES.map(|(end_bytes, budget_bytes)| SizeClass {
-            end_bytes,
-            budget: Semaphore::new(budget_bytes),
+    /// On a worker that `has_tables`, scans may use the memory that views would, because deletions depend on them.
+    pub fn new(has_tables: bool) -> Self {
+        let divisor = TOTAL_BYTES.div_ceil(MemoryPart::Scans.bound_bytes(TOTAL_BYTES));
+        let classes = SIZE_CLASSES.map(|(end_bytes, budget_bytes)| SizeClass {
+            end_bytes: end_bytes / divisor,
+            budget: Semaphore::new(budget_bytes / divisor),
             slots: Semaphore::new(SLOTS_PER_CLASS),
-        }))
+        });
+        Self(classes, if has_tables { MemoryClass::Serving } else { MemoryClass::Query })
     }
 }
 
@@ -47,16 +59,18 @@ impl ScanSlots {
 pub(super) struct ScanPermit<'a> {
     slots: &'a ScanSlots,
     admitted_bytes: usize,
+    /// How much longer it may wait for the node's pool.
+    remaining_wait: std::time::Duration,
     permits: Vec<SemaphorePermit<'a>>,
 }
 
 impl<'a> ScanPermit<'a> {
     pub fn new(slots: &'a ScanSlots) -> Self {
-        Self { slots, admitted_bytes: SMALL_SCAN_BYTES, permits: Vec::new() }
+        Self { slots, admitted_bytes: SMALL_SCAN_BYTES, remaining_wait: SPILL_TIMEOUT, permits: Vec::new() }
     }
 
     /// Waits until the scan may have `byte_count` bytes. Returns the size up to which it may then grow.
-    pub async fn wait_for_bytes(&mut self, byte_count: usize) -> usize {
+    pub async fn wait_for_bytes(&mut self, byte_count: usize) -> SqlResult<usize> {
         for class in &self.slots.0 {
             if self.admitted_bytes >= byte_count.min(class.end_bytes) {
                 continue;
@@ -72,7 +86,15 @@ impl<'a> ScanPermit<'a> {
             self.permits.push(permit.expect("the semaphores are never closed"));
             self.admitted_bytes = admitted_bytes;
         }
-        self.admitted_bytes
+        if byte_count <= SMALL_SCAN_BYTES {
+            return Ok(SMALL_SCAN_BYTES);
+        }
+        // The buffer of the result can double, and the answer copies it.
+        while let Err(error) = MemoryPool::get_current().check_allocation(self.slots.1, byte_count) {
+            self.remaining_wait = self.remaining_wait.checked_sub(RETRY_INTERVAL).ok_or(error)?;
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+        Ok(self.admitted_bytes.min(byte_count + byte_count / GROWTH_DIVISOR))
     }
 }
 
@@ -85,10 +107,11 @@ impl AnswerQueue {
     /// unread, so that a stopped client does not keep the slots of the worker.
     pub async fn send_answer<Out: Message>(&self, sender: &Sender<Out>, send_answer: impl FnOnce()) -> SqlResult<()> {
         let mut waiting_since = self.0.lock().await;
+        let max_queued_bytes = get_max_queued_bytes();
         let deadline = *waiting_since.get_or_insert_with(Instant::now) + OPERATION_TIMEOUT;
-        if tokio::time::timeout_at(deadline, sender.wait_for_capacity(MAX_QUEUED_BYTES)).await.is_err() {
+        if tokio::time::timeout_at(deadline, sender.wait_for_capacity(max_queued_bytes)).await.is_err() {
             let message = format!(
-                "a worker has had more than {MAX_QUEUED_BYTES} bytes of unsent answers for {OPERATION_TIMEOUT:?}"
+                "a worker has had more than {max_queued_bytes} bytes of unsent answers for {OPERATION_TIMEOUT:?}"
             );
             return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message).with_hint("Retry later, or select fewer rows."));
         }
@@ -108,20 +131,20 @@ mod tests {
 
     #[test]
     fn unfinished_scans_take_only_their_size_from_a_class() {
-        let slots = ScanSlots::new();
+        let slots = ScanSlots::new(false);
         let mut permits = Vec::from_iter((0..60).map(|_| ScanPermit::new(&slots)));
         for permit in &mut permits {
-            assert!(permit.wait_for_bytes(3 << 20).now_or_never() >= Some(3 << 20));
+            assert!(permit.wait_for_bytes(3 << 20).now_or_never().unwrap().unwrap() >= 3 << 20);
         }
     }
 
     #[tokio::test]
     async fn growing_scans_all_finish_within_the_budgets() {
-        let (slots, total_mib) = (ScanSlots::new(), Cell::new(0));
+        let (slots, total_mib) = (ScanSlots::new(false), Cell::new(0));
         let run_scan = async |final_mib: usize| {
             let mut permit = ScanPermit::new(&slots);
             for size_mib in 1..=final_mib {
-                permit.wait_for_bytes(size_mib << 20).await;
+                permit.wait_for_bytes(size_mib << 20).await.unwrap();
                 total_mib.update(|total| total + 1);
                 assert!(total_mib.get() <= 1024);
                 tokio::task::yield_now().await;

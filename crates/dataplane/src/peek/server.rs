@@ -25,7 +25,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior};
 
 use super::evaluate::{PlanEvaluator, check_size};
-use super::memory::{AnswerQueue, MAX_QUEUED_BYTES, SMALL_SCAN_BYTES, ScanPermit};
+use super::memory::{AnswerQueue, SMALL_SCAN_BYTES, ScanPermit, get_max_queued_bytes};
 use crate::host::{HostState, Replica};
 
 /// The most index entries that one peek reads at a time, and on a network thread.
@@ -66,8 +66,8 @@ pub(crate) async fn serve_connection(
             let batch = ResponseBatch::new(server.sender.clone());
             std::iter::once(first).chain(buffered).for_each(|request| server.handle_request(request, &batch));
         });
-        if server.sender.get_queued_bytes() > MAX_QUEUED_BYTES {
-            server.sender.wait_for_capacity(MAX_QUEUED_BYTES).await;
+        if server.sender.get_queued_bytes() > get_max_queued_bytes() {
+            server.sender.wait_for_capacity(get_max_queued_bytes()).await;
         }
     }
 }
@@ -475,7 +475,7 @@ impl ScanJob {
         loop {
             let is_short = slice_count < FOREGROUND_SLICE_COUNT && !self.is_full_aggregation;
             let priority = if is_short { Priority::Foreground } else { Priority::Background };
-            self.admitted_bytes = permit.wait_for_bytes(self.evaluator.get_state_bytes()).await;
+            self.admitted_bytes = permit.wait_for_bytes(self.evaluator.get_state_bytes()).await?;
             let run_step =
                 |job: &mut Box<Self>| job.run_step() && job.evaluator.get_state_bytes() <= job.admitted_bytes;
             self = pool::run_slice(priority, self, run_step).await;

@@ -21,6 +21,7 @@ use smallvec::{SmallVec, smallvec};
 use tidemark_protocol::replica::Refusal;
 use tidemark_protocol::stream::{StreamGroup, StreamResponse, measure_chunk_credit_bytes};
 use tidemark_repr::Timestamp;
+use tidemark_repr::memory::MemoryPart;
 use tidemark_repr::work::run_without_waiting;
 use tidemark_runtime::Sender;
 use tidemark_runtime::pool::{self, Priority};
@@ -40,7 +41,10 @@ const PASS_CHUNK_COUNT: usize = 8;
 /// A timestamp of fewer chunks costs a stream no more than its credit allows anyway.
 pub(super) const WINDOW_CHUNK_COUNT: usize = 4;
 /// The copies of large timestamps that may wait for one connection, unless a single one is larger.
-pub(super) const COPY_BUDGET_BYTES: usize = 128 << 20;
+pub(super) fn get_copy_budget_bytes() -> usize {
+    MemoryPart::SendQueue.bound_bytes(128 << 20)
+}
+
 /// How long a round waits for its connections, so that their streams keep sharing passes. A slower one joins a later round.
 const DELIVERY_TIMEOUT: Duration = Duration::from_millis(2);
 /// The least time before and between the passes that stop the partition's writer.
@@ -235,7 +239,7 @@ async fn send_history(task: &StreamTask, mut cursor: StreamCursor) -> Result<(),
             stream.sender.send(&StreamResponse::Chunk { group, remaining_bytes }).ok();
             task.wait_for_credit().await;
             let copy_timestamp = async {
-                let permit = stream.copy_budget.acquire_many(remaining_bytes.min(COPY_BUDGET_BYTES) as u32).await;
+                let permit = stream.copy_budget.acquire_many(remaining_bytes.min(get_copy_budget_bytes()) as u32).await;
                 Ok::<_, Refusal>((read_prefix().await?.0, permit.ok()))
             };
             wait_with_reports(Box::pin(copy_timestamp), || send_heartbeat(&stream.sender)).await?

@@ -24,7 +24,7 @@ pub(super) struct OpenStream {
     pub mfp: Option<Arc<Mfp>>,
     /// The same allocation for all streams of a connection.
     pub sender: Arc<Sender<StreamResponse>>,
-    /// The connection's [`COPY_BUDGET_BYTES`](super::catch_up::COPY_BUDGET_BYTES), as one permit per byte.
+    /// The connection's [`get_copy_budget_bytes`](super::catch_up::get_copy_budget_bytes), as one permit per byte.
     pub copy_budget: Arc<Semaphore>,
     pub max_message_bytes: usize,
     pub credit_bytes: AtomicI64,

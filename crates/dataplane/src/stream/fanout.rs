@@ -20,7 +20,7 @@ use tidemark_repr::{Timestamp, UpdateBatch, WorkingSet, planted};
 use tidemark_store::{Changes, Partition};
 use tokio::time::Instant;
 
-use super::catch_up::{COPY_BUDGET_BYTES, WINDOW_CHUNK_COUNT};
+use super::catch_up::{WINDOW_CHUNK_COUNT, get_copy_budget_bytes};
 use super::cursor::StreamCursor;
 use super::idle_sets::IdleSets;
 use super::transformer::{BatchTransformer, LimitExceeded};
@@ -156,7 +156,7 @@ impl Fanout {
         }
         let has_changes = store.get_written_timestamp() >= lower;
         if has_changes {
-            let share_bytes = (COPY_BUDGET_BYTES / self.outputs.len()).max(WINDOW_CHUNK_COUNT * chunk_bytes);
+            let share_bytes = (get_copy_budget_bytes() / self.outputs.len()).max(WINDOW_CHUNK_COUNT * chunk_bytes);
             let max_bytes = share_bytes.min(MAX_ADVANCE_CHUNK_COUNT * chunk_bytes) as i64;
             let is_small = |changes: &Changes| measure_credit_bytes(&changes.batches) <= max_bytes;
             let Some(changes) = store.get_changes(lower - 1, usize::MAX).ok().filter(is_small) else {

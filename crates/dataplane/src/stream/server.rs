@@ -20,7 +20,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
-use super::catch_up::{COPY_BUDGET_BYTES, send_changes};
+use super::catch_up::{get_copy_budget_bytes, send_changes};
 use super::cursor::{OpenStream, Progress, StreamCursor};
 use super::snapshot::{SnapshotContents, SnapshotQueue};
 use super::transformation::check_message_size;
@@ -46,7 +46,7 @@ pub(crate) async fn serve_connection(
     host: Arc<HostState>,
     (sender, mut receiver): Connection<StreamResponse, StreamRequest>,
 ) {
-    let (sender, copy_budget) = (Arc::new(sender), Arc::new(Semaphore::new(COPY_BUDGET_BYTES)));
+    let (sender, copy_budget) = (Arc::new(sender), Arc::new(Semaphore::new(get_copy_budget_bytes())));
     let (mut streams, snapshots) = (HashMap::default(), SnapshotQueue::default());
     while let Ok(request) = receiver.receive().await {
         match request {

@@ -50,7 +50,7 @@ impl Evaluation {
             find_unique_key(relation, catalog).is_some_and(|key| key.iter().all(|column| *column < key_count))
         };
         let upsert_state = plan.upsert_key_count.filter(|key_count| !is_unique(*key_count)).map(UpsertState::new);
-        let limits = Limits { memory_limit_bytes: limit_bytes };
+        let limits = Limits::new(limit_bytes);
         let mut dataflow = Dataflow::new(relation)?.with_limits(limits);
         if dataflow.get_sources().iter().all(|source| has_consolidated_batches(source, catalog)) {
             dataflow.skip_consolidation_of_single_batches();

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use tidemark_consensus::disk::{Format, Stored, encode_value};
+use tidemark_repr::memory::{MemoryClass, MemoryPool};
 use tidemark_repr::{PartitionId, RowBatch, Timestamp, UpdateBatch};
 use tidemark_store::{Change, Partition, Scan, Selection};
 use tidemark_timeline::{Compaction, HoldKind};
@@ -150,8 +151,11 @@ impl<Input: Read> CheckpointReader<Input> {
         Ok(Self { header: CheckpointHeader { metadata_version, state: state.into() }, frames })
     }
 
-    /// Loads the tables.
-    pub fn load_tables(mut self) -> anyhow::Result<(CheckpointHeader, Tables)> {
+    /// Loads the tables, but no row of a partition while it `is_skipped`. It fails with 53200 if they do not fit the memory.
+    pub fn load_tables(
+        mut self,
+        is_skipped: impl Fn(PartitionId) -> bool,
+    ) -> anyhow::Result<(CheckpointHeader, Tables)> {
         let upper = self.header.state.get_upper();
         let has_stages = self.header.state.stages.list_stages().next().is_some();
         while has_stages && let Some(chunk) = self.frames.read_frame::<Option<StoredChunk>>()? {
@@ -160,22 +164,26 @@ impl<Input: Read> CheckpointReader<Input> {
         let mut tables = Tables::default();
         while let Some(header) = self.frames.read_frame::<Option<TableHeader>>()? {
             let TableHeader { partition, key_columns, last_write } = header;
+            let partition = PartitionId::from(partition);
             let store = Partition::new(key_columns.clone(), upper - 1);
             let mut max_column_count = 0;
             while let Some(StoredRows { rows }) = self.frames.read_frame()? {
+                if is_skipped(partition) {
+                    continue;
+                }
+                MemoryPool::get_current().check_allocation(MemoryClass::Cut, 0)?;
                 let rows = RowBatch::from_parts(rows);
                 max_column_count = rows.iter().map(|(row, _)| row.count_columns()).fold(max_column_count, Ord::max);
                 store.apply_upserts(upper - 1, rows.iter().map(|(row, _)| Change::Upsert(row)));
             }
-            tables.insert_table(
-                partition.into(),
-                Table { store: Arc::new(store), key_columns, last_write, max_column_count },
-            );
+            tables.insert_table(partition, Table { store: Arc::new(store), key_columns, last_write, max_column_count });
         }
-        for (_, table) in tables.iter() {
+        for (partition, table) in tables.iter() {
             let (HistoryHeader { since }, mut history) = (self.frames.read_frame()?, Vec::new());
             while let Some(StoredChanges { timestamp, rows }) = self.frames.read_frame()? {
-                history.push(UpdateBatch::new(timestamp, RowBatch::from_parts(rows)));
+                MemoryPool::get_current().check_allocation(MemoryClass::Cut, 0)?;
+                history
+                    .extend((!is_skipped(partition)).then(|| UpdateBatch::new(timestamp, RowBatch::from_parts(rows))));
             }
             table.store.restore_history(since, history);
         }

@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering;
 use anyhow::Context;
 use futures::Stream;
 use tidemark_consensus::{Entry, Error as ConsensusError, Group, Snapshot};
+use tidemark_repr::memory::{MemoryClass, MemoryPool};
 use tidemark_repr::{LogPosition, Timestamp};
 use tidemark_runtime::task::spawn_blocking;
 use tidemark_runtime::timing::{LONG_CALL_TIMEOUT, MAINTENANCE_INTERVAL};
@@ -301,8 +302,15 @@ impl CutReader {
         if timestamp < required || timestamp <= self.timestamp {
             return Ok(None);
         }
-        let (header, tables) = spawn_blocking(|| reader.load_tables()).await??;
-        self.context.worker.control.wait_for_metadata(header.metadata_version).await;
+        // This metadata has every table of the checkpoint, unless it was dropped.
+        self.context.worker.control.wait_for_metadata(reader.header.metadata_version).await;
+        let metadata = self.context.worker.control.get_metadata();
+        // A dropped table is never served. It is loaded if it fits, because its size makes the next checkpoint due.
+        let is_skipped = move |partition| {
+            metadata.get_log(partition).is_none()
+                && MemoryPool::get_current().get_excess_bytes(MemoryClass::Spillable) > 0
+        };
+        let (header, tables) = spawn_blocking(|| reader.load_tables(is_skipped)).await??;
         tracing::info!(log = %self.context.log, timestamp, file_bytes, is_local, "loaded a checkpoint");
         (self.timestamp, self.next_index) = (timestamp, header.state.get_next_index());
         Ok(Some(ReplicaInput::Checkpoint(LoadedCheckpoint { header, tables, file_bytes, is_local })))

@@ -16,10 +16,10 @@ use tidemark_timeline::{LogHead, TransactionId};
 use tokio::sync::mpsc;
 
 use super::cut_reader::{DecodedEntries, read_records};
+use super::write_admission::{Decision, WriteAdmission};
 use super::{ReplicaContext, Responder};
 use crate::protocol::{AdmissionLimits, CutRecorder, LogState, Outcome, Record, Sequencer, encode_batch};
 use crate::tables::Tables;
-use crate::write_memory::WriteMemoryLimit;
 
 /// The most batches that await their commit. Submissions that arrive meanwhile share the next batch.
 const MAX_BATCHES_IN_FLIGHT: usize = 3;
@@ -48,12 +48,31 @@ struct ActiveTerm {
     term: Term,
     /// The index of the barrier, until an applied cut covers it.
     uncut_barrier: Option<u64>,
+    admission: WriteAdmission,
     sequencer: Sequencer<Responder>,
     batches: mpsc::UnboundedSender<AppendedBatch>,
     events: mpsc::UnboundedReceiver<AppendEvent>,
     in_flight_count: usize,
     /// Aborts the reporting of heads when it is dropped.
     _reporter: JoinSet<()>,
+}
+
+impl ActiveTerm {
+    /// An earlier copy of a refused submission may commit, so that one is not refused.
+    fn apply_decision(
+        &mut self,
+        (submission, responder, result): Decision,
+        state: &LogState,
+        refusal_count: &metrics::Counter,
+    ) {
+        match result {
+            Err(error) if !self.sequencer.has_transaction(submission.id, state) => {
+                refusal_count.increment(1);
+                responder.send(WriteResponse::Refused(error)).ok();
+            }
+            _ => self.sequencer.submit(submission, responder, state),
+        }
+    }
 }
 
 enum Phase {
@@ -66,7 +85,6 @@ pub(super) struct Leadership {
     context: Arc<ReplicaContext>,
     phase: Phase,
     next_batch_id: u32,
-    memory_limit: WriteMemoryLimit,
     queued_bytes: metrics::Gauge,
     conflict_count: metrics::Counter,
     refusal_count: metrics::Counter,
@@ -76,7 +94,6 @@ impl Leadership {
     pub fn new(context: Arc<ReplicaContext>) -> Self {
         let labels = [("log", context.log.to_string())];
         Self {
-            memory_limit: WriteMemoryLimit::new(context.worker.config.write_memory_limit_bytes),
             context,
             phase: Phase::Following,
             next_batch_id: 0,
@@ -97,8 +114,11 @@ impl Leadership {
             return;
         }
         *self.context.serving_term.lock() = None;
-        if let Phase::Leading(active) = std::mem::replace(&mut self.phase, Phase::Following) {
+        if let Phase::Leading(mut active) = std::mem::replace(&mut self.phase, Phase::Following) {
             tracing::info!(log = %self.context.log, term = active.term.number, "stopped leading");
+            for responder in active.admission.remove_writes(|_| true) {
+                responder.send(WriteResponse::NotLeader).ok();
+            }
             for (responder, response) in active.sequencer.resign() {
                 responder.send(response).ok();
             }
@@ -168,6 +188,7 @@ impl Leadership {
         let active = ActiveTerm {
             term,
             uncut_barrier: Some(barrier.index),
+            admission: WriteAdmission::new(context.clone()),
             sequencer,
             batches,
             events,
@@ -179,22 +200,38 @@ impl Leadership {
         Ok(())
     }
 
-    pub fn handle_operation(&mut self, operation: WriteOperation, responder: Responder, state: &LogState) {
+    pub fn handle_operation(
+        &mut self,
+        operation: WriteOperation,
+        responder: Responder,
+        state: &LogState,
+        tables: &Tables,
+    ) {
         match (&mut self.phase, operation) {
             (Phase::Leading(active), WriteOperation::Submit { term, submission }) if term == active.term.to_u64() => {
-                let tables = submission.request.writes.iter().map(|writes| writes.partition.collection);
-                let history_result = self.context.worker.host.check_history_space(tables);
-                match history_result.and_then(|()| self.memory_limit.check_writes(&submission.request.writes)) {
-                    Err(error) if !active.sequencer.has_transaction(submission.id, state) => {
-                        self.refusal_count.increment(1);
-                        responder.send(WriteResponse::Refused(error)).ok();
-                    }
-                    _ => active.sequencer.submit(submission, responder, state),
+                let collections = submission.request.writes.iter().map(|writes| writes.partition.collection);
+                let result = self.context.worker.host.check_history_space(collections);
+                let decision = match result.is_err() || active.sequencer.has_transaction(submission.id, state) {
+                    true => Some((submission, responder, result)),
+                    false => active.admission.admit_write(submission, responder, state, tables),
+                };
+                if let Some(decision) = decision {
+                    active.apply_decision(decision, state, &self.refusal_count);
                 }
             }
-            (Phase::Leading(active), WriteOperation::Abort(id)) => active.sequencer.abort_prepare(id, responder),
+            (Phase::Leading(active), WriteOperation::Abort(id)) => {
+                for delayed in active.admission.remove_writes(|delayed_id| delayed_id == id) {
+                    delayed.send(WriteResponse::Aborted).ok();
+                }
+                active.sequencer.abort_prepare(id, responder);
+            }
             _ => drop(responder.send(WriteResponse::NotLeader)),
         }
+    }
+
+    /// Returns whether writes wait for memory. [`Leadership::append_submissions`] reviews them.
+    pub fn has_delayed_writes(&self) -> bool {
+        matches!(&self.phase, Phase::Leading(active) if active.admission.has_delayed_writes())
     }
 
     /// Records the `outcomes` of a cut that has been applied to the tables.
@@ -222,6 +259,9 @@ impl Leadership {
         if active.uncut_barrier.is_some_and(|index| index < state.get_next_index()) {
             active.uncut_barrier = None;
             *self.context.serving_term.lock() = Some(active.term);
+        }
+        for decision in active.admission.take_decisions() {
+            active.apply_decision(decision, state, &self.refusal_count);
         }
         while active.in_flight_count < MAX_BATCHES_IN_FLIGHT {
             let records = active.sequencer.take_batch(state, tables);

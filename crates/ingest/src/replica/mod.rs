@@ -1,5 +1,8 @@
 //! One replica of a log. It is a task of the CPU pool, so a large cut delays neither other logs
 //! nor the node's network tasks. A bulk write is applied by another job, and delays only its own partitions.
+//!
+//! A replica applies no cut while its worker has used up the reserve for cuts. If that lasts, it stops as after an error
+//! of its disk, which frees its tables.
 
 mod checkpoint_policy;
 mod checkpointer;
@@ -9,6 +12,7 @@ mod leadership;
 mod membership;
 mod served_tables;
 mod takeover;
+mod write_admission;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -18,9 +22,10 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tidemark_consensus::{Error as ConsensusError, Group, Term};
 use tidemark_protocol::write::{LogReplicaStatus, WriteOperation, WriteResponse};
-use tidemark_repr::{LogId, NodeId, Timestamp};
+use tidemark_repr::memory::{MemoryClass, MemoryPool};
+use tidemark_repr::{LogId, NodeId, SqlError, Timestamp};
 use tidemark_runtime::pool::{self, Priority, Task, TaskControl};
-use tidemark_runtime::timing::BACKGROUND_INTERVAL;
+use tidemark_runtime::timing::{BACKGROUND_INTERVAL, RETRY_INTERVAL, SPILL_TIMEOUT};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
@@ -87,7 +92,9 @@ impl ReplicaHandle {
         let task = pool::spawn_task(TaskControl::new_batched(Priority::Foreground), async move {
             match replica.run(request_receiver).await {
                 Ok(()) => {}
-                Err(error) if is_storage_failure(&error) => _ = worker.storage_failures.send((log, error)),
+                Err(error) if is_storage_failure(&error) || is_memory_failure(&error) => {
+                    _ = worker.storage_failures.send((log, error))
+                }
                 Err(error) => _ = worker.failures.try_send(error.context(format!("the replica of log {log} failed"))),
             }
         });
@@ -155,6 +162,11 @@ fn is_storage_failure(error: &anyhow::Error) -> bool {
     })
 }
 
+/// Returns whether `error` says that the tables of the replica do not fit the memory.
+pub fn is_memory_failure(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<SqlError>().is_some_and(MemoryPool::is_exhaustion_error)
+}
+
 struct Replica {
     context: Arc<ReplicaContext>,
     state: LogState,
@@ -165,6 +177,8 @@ struct Replica {
     created_at: Timestamp,
     /// False while earlier cuts are replayed.
     is_at_latest_cut: bool,
+    /// Since when the worker has had no memory for cuts.
+    exhausted_since: Option<Instant>,
     applied_changes: metrics::Counter,
     staged_bytes: metrics::Gauge,
     apply_seconds: metrics::Histogram,
@@ -181,6 +195,7 @@ impl Replica {
             cuts: CutRecorder::new(created_at),
             created_at,
             is_at_latest_cut: false,
+            exhausted_since: None,
             applied_changes: metrics::counter!("tidemark_log_applied_changes_total", &labels),
             staged_bytes: metrics::gauge!("tidemark_log_staged_bytes", &labels),
             apply_seconds: metrics::histogram!("tidemark_log_cut_apply_seconds", &labels),
@@ -199,8 +214,11 @@ impl Replica {
         let mut checkpoint_timer = tokio::time::interval(BACKGROUND_INTERVAL);
         checkpoint_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
+            let has_memory = self.check_memory()?;
+            let is_waiting = !has_memory || self.leadership.has_delayed_writes();
             tokio::select! {
-                Some(input) = inputs.next(), if self.tables.can_apply_cut() => {
+                () = async { tokio::time::sleep(RETRY_INTERVAL / 2).await }, if is_waiting => {}
+                Some(input) = inputs.next(), if has_memory && self.tables.can_apply_cut() => {
                     self.apply_input(input?).await?;
                     self.tables.compact_if_due().await;
                     self.follow_term();
@@ -225,13 +243,27 @@ impl Replica {
                         return Ok(());
                     }
                     for (operation, responder) in request_batch.drain(..) {
-                        self.leadership.handle_operation(operation, responder, &self.state);
+                        self.leadership.handle_operation(operation, responder, &self.state, self.tables.get_tables());
                     }
                 }
             }
             self.leadership.append_submissions(&self.state, self.tables.get_tables())?;
             pool::yield_if_quota_used().await;
         }
+    }
+
+    /// Returns whether the worker has memory for the next cut. Fails after [`SPILL_TIMEOUT`] without.
+    fn check_memory(&mut self) -> anyhow::Result<bool> {
+        let Err(error) = MemoryPool::get_current().check_allocation(MemoryClass::Cut, 0) else {
+            self.exhausted_since = None;
+            return Ok(true);
+        };
+        // One that serves nothing yet yields its memory first.
+        let timeout = if self.tables.is_served() { SPILL_TIMEOUT } else { SPILL_TIMEOUT / 2 };
+        if self.exhausted_since.get_or_insert_with(Instant::now).elapsed() >= timeout {
+            return Err(error.into());
+        }
+        Ok(false)
     }
 
     /// Reports what the replica can recover by itself, and starts a checkpoint if one is due.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use smallvec::smallvec;
 use tidemark_expr::{AggregateExpr, AggregateKind, ColumnOrder, Mfp, ScalarExpr};
+use tidemark_protocol::memory_grant::{GrantRequest, WriteBytes};
 use tidemark_protocol::paging::*;
 use tidemark_protocol::peek::*;
 use tidemark_protocol::replica::*;
@@ -199,5 +200,8 @@ fn write_messages_keep_their_bytes() {
     encodings.add_messages("WriteResponse", responses);
     encodings.add_messages("LogAdminRequest", admin_requests);
     encodings.add_messages("LogReplicaStatus", [status]);
+    let granted = WriteBytes { upsert_bytes: 1, delete_bytes: 2 };
+    encodings.add_messages("GrantRequest", [GrantRequest { leader: NODE, in_flight_bytes: 3, required: granted }]);
+    encodings.add_messages("WriteBytes", [granted]);
     encodings.assert_pinned("write");
 }

@@ -45,7 +45,7 @@ impl MemoryAccount<'_> {
         let Self { used_bytes, limit_bytes, reservation } = self;
         reservation.grow_to(limit_bytes.min(used_bytes + OPERATOR_BYTES_FACTOR * input_bytes))?;
         let attainable_bytes = reservation.get_attainable_bytes().saturating_sub(used_bytes);
-        Ok(Limits { memory_limit_bytes: (limit_bytes - used_bytes).min(attainable_bytes.max(SMALL_RESERVATION_BYTES)) })
+        Ok(Limits::new((limit_bytes - used_bytes).min(attainable_bytes.max(SMALL_RESERVATION_BYTES))))
     }
 }
 

@@ -112,13 +112,13 @@ pub struct NodeMemory {
     /// The first of the shared accounts, which are in the order of [`MemoryKind::ALL`].
     first_shared_index: AccountIndex,
     accounts: Mutex<AccountList>,
-    statement_pool: MemoryPool,
+    pool: MemoryPool,
 }
 
 impl NodeMemory {
     const fn new(first_shared_index: AccountIndex) -> Self {
         let accounts = Mutex::new(AccountList { owners: BTreeMap::new(), closed_indexes: VecDeque::new() });
-        Self { first_shared_index, accounts, statement_pool: MemoryPool::new(usize::MAX) }
+        Self { first_shared_index, accounts, pool: MemoryPool::new(first_shared_index == DEFAULT_ACCOUNT_INDEX) }
     }
 
     /// Creates the memory of another node in this process. It is never freed, because allocations can outlive a node.
@@ -137,10 +137,10 @@ impl NodeMemory {
         NodeScope { outer_node: CURRENT_NODE.replace(self), _buffers: MemoryKind::Buffer.enter_shared_account() }
     }
 
-    /// Returns the limit that the node's statements share.
+    /// Returns the pool that limits the node.
     #[inline]
-    pub fn get_statement_pool(&self) -> &MemoryPool {
-        &self.statement_pool
+    pub fn get_pool(&self) -> &MemoryPool {
+        &self.pool
     }
 
     #[inline]
@@ -304,7 +304,7 @@ mod tests {
     #[test]
     fn nodes_of_one_process_share_no_account_and_no_limit() {
         let nodes = [NodeMemory::create(), NodeMemory::create()];
-        nodes[0].get_statement_pool().set_limit_bytes(0);
+        nodes[0].get_pool().set_limit_bytes(0);
         let can_reserve = nodes.map(|node| {
             let _scope = node.enter();
             MemoryReservation::reserve_bytes(1 << 20).is_ok()

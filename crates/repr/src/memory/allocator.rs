@@ -24,6 +24,8 @@ const MAX_PENDING_BYTES: usize = 64 << 10;
 #[global_allocator]
 static ALLOCATOR: AccountingAllocator = AccountingAllocator;
 static BALANCES: [AtomicIsize; MAX_ACCOUNT_COUNT] = [const { AtomicIsize::new(0) }; MAX_ACCOUNT_COUNT];
+/// The sum of all balances, except for less than [`MAX_PENDING_BYTES`] per thread.
+static ALLOCATED_BYTES: AtomicIsize = AtomicIsize::new(0);
 
 struct ThreadState {
     account_index: Cell<AccountIndex>,
@@ -33,6 +35,8 @@ struct ThreadState {
     max_pending_bytes: Cell<usize>,
     /// The sum of all that this thread has added to balances. It wraps.
     flushed_bytes: Cell<isize>,
+    /// The part of `flushed_bytes` that is in [`ALLOCATED_BYTES`].
+    published_bytes: Cell<isize>,
 }
 
 struct ExitHandler;
@@ -44,6 +48,7 @@ thread_local! {
             pending_bytes: Cell::new(0),
             max_pending_bytes: Cell::new(0),
             flushed_bytes: Cell::new(0),
+            published_bytes: Cell::new(0),
         }
     };
     static EXIT_HANDLER: ExitHandler = const { ExitHandler };
@@ -54,6 +59,7 @@ impl Drop for ExitHandler {
         THREAD.with(|thread| {
             thread.max_pending_bytes.set(0);
             thread.flush_pending_bytes();
+            thread.publish_flushed_bytes();
         });
     }
 }
@@ -91,7 +97,23 @@ impl ThreadState {
     fn flush_bytes(&self, account_index: AccountIndex, byte_count: isize) {
         self.flushed_bytes.set(self.flushed_bytes.get().wrapping_add(byte_count));
         add_to_balance(account_index, byte_count);
+        self.publish_flushed_bytes();
     }
+
+    #[inline]
+    fn publish_flushed_bytes(&self) {
+        let unpublished_bytes = self.flushed_bytes.get().wrapping_sub(self.published_bytes.get());
+        if unpublished_bytes.unsigned_abs() >= self.max_pending_bytes.get() {
+            self.published_bytes.set(self.flushed_bytes.get());
+            ALLOCATED_BYTES.fetch_add(unpublished_bytes, Ordering::Relaxed);
+        }
+    }
+}
+
+/// Returns the size of all live allocations of the process.
+#[inline]
+pub(super) fn get_allocated_bytes() -> usize {
+    ALLOCATED_BYTES.load(Ordering::Relaxed).max(0).cast_unsigned()
 }
 
 #[inline]
@@ -146,10 +168,10 @@ pub fn measure_retained_bytes<T>(create_value: impl FnOnce() -> T) -> (T, usize)
     (value, get_net_bytes().wrapping_sub(start_bytes).max(0).cast_unsigned())
 }
 
-/// Returns the pages that have been free for a few seconds to the operating system. The allocator does that by itself
-/// only while it is in use. It can block for as long as the system takes to unmap them.
-pub fn release_free_memory() {
-    mimalloc::collect(false);
+/// Returns free pages to the operating system: all if `is_urgent`, else those that have been free for a few seconds. The
+/// allocator does the latter by itself only while it is in use. It can block for as long as the system takes to unmap them.
+pub fn release_free_memory(is_urgent: bool) {
+    mimalloc::collect(is_urgent);
 }
 
 struct AccountingAllocator;

@@ -1,4 +1,4 @@
-//! The memory of a node: who owns each byte, and how much statements may reserve.
+//! The memory of a node: who owns each byte, and how much more each kind of work may allocate.
 //!
 //! This module installs the global allocator. Each allocation is charged to the [`MemoryAccount`] that its thread has
 //! entered, or else to the buffers of the node. It is credited to the same account when any thread frees it.
@@ -23,9 +23,11 @@
 mod account;
 mod allocator;
 mod block_cache;
+mod pool;
 mod reservation;
 
 pub use account::{MemoryAccount, MemoryKind, MemoryUsage, NodeMemory, NodeScope};
 pub use allocator::{ALLOCATION_TAG_BYTES, AccountScope, measure_retained_bytes, release_free_memory};
 pub use block_cache::{BlockCacheScope, enable_block_cache};
-pub use reservation::{MemoryPool, MemoryReservation, SMALL_RESERVATION_BYTES};
+pub use pool::{MemoryClass, MemoryPart, MemoryPool};
+pub use reservation::{MemoryReservation, SMALL_RESERVATION_BYTES};

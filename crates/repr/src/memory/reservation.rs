@@ -1,14 +1,14 @@
-//! The limit on the memory that all statements of a node hold together.
+//! The statements' part of a node's [`MemoryPool`].
 //!
 //! Whatever holds rows for a client owns a [`MemoryReservation`] of their size, which it returns when it is
 //! dropped. A reservation that does not fit fails at once instead of waiting, because its owner may hold others.
 //!
-//! Invariant: the reservations of a pool never sum to more than its limit. The last eighth of the limit is
+//! Invariant: the reservations of a pool never sum to more than its limit for statements. The last eighth of that is
 //! kept for small reservations, so that large statements cannot stop lookups and short writes.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use super::NodeMemory;
+use super::{MemoryClass, MemoryPool};
 use crate::{Row, SqlError, SqlResult, SqlState};
 
 /// Sizes up to this are not counted, so that a lookup touches no shared memory.
@@ -18,38 +18,16 @@ const GRANULE_BYTES: usize = 32 << 10;
 /// The largest reservation that may use the last eighth of the limit.
 pub const SMALL_RESERVATION_BYTES: usize = 1 << 20;
 
-/// A limit that reservations share.
-#[derive(Debug)]
-pub struct MemoryPool {
-    limit_bytes: AtomicUsize,
-    reserved_bytes: AtomicUsize,
-}
-
 impl MemoryPool {
-    /// Creates a pool without reservations.
-    pub const fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes: AtomicUsize::new(limit_bytes), reserved_bytes: AtomicUsize::new(0) }
-    }
-
-    /// Sets the limit of later reservations.
-    pub fn set_limit_bytes(&self, limit_bytes: usize) {
-        self.limit_bytes.store(limit_bytes, Ordering::Relaxed);
-    }
-
-    /// Returns the sum of all reservations.
-    pub fn get_reserved_bytes(&self) -> usize {
-        self.reserved_bytes.load(Ordering::Relaxed)
-    }
-
     /// Returns the total that a reservation of `byte_count` bytes may lead to.
     fn get_usable_bytes(&self, byte_count: usize) -> usize {
-        let limit_bytes = self.limit_bytes.load(Ordering::Relaxed);
+        let limit_bytes = self.statement_limit_bytes.load(Ordering::Relaxed);
         if byte_count <= SMALL_RESERVATION_BYTES { limit_bytes } else { limit_bytes - limit_bytes / 8 }
     }
 
     #[cold]
-    fn build_exhaustion_error(&self, byte_count: usize, other_bytes: usize) -> SqlError {
-        let limit_bytes = self.limit_bytes.load(Ordering::Relaxed);
+    fn build_statement_limit_error(&self, byte_count: usize, other_bytes: usize) -> SqlError {
+        let limit_bytes = self.statement_limit_bytes.load(Ordering::Relaxed);
         let message = format!("the statements of this frontend exceed its memory limit of {limit_bytes} bytes");
         SqlError::new(SqlState::OUT_OF_MEMORY, message)
             .with_detail(format!("The request was for {byte_count} bytes, and {other_bytes} bytes are in use."))
@@ -60,10 +38,11 @@ impl MemoryPool {
 /// A part of a [`MemoryPool`], by default the current node's. One thread at a time may change it.
 ///
 /// ```
-/// use tidemark_repr::memory::{MemoryPool, MemoryReservation};
+/// use tidemark_repr::memory::{MemoryReservation, NodeMemory};
 ///
-/// static POOL: MemoryPool = MemoryPool::new(16 << 20);
-/// let (first, second) = (MemoryReservation::new(&POOL), MemoryReservation::new(&POOL));
+/// let pool = NodeMemory::create().get_pool();
+/// pool.set_statement_limit_bytes(16 << 20);
+/// let (first, second) = (MemoryReservation::new(pool), MemoryReservation::new(pool));
 /// assert!(first.grow_to(10 << 20).is_ok());
 /// assert!(second.grow_to(10 << 20).is_err());
 /// drop(first);
@@ -77,7 +56,7 @@ pub struct MemoryReservation {
 
 impl Default for MemoryReservation {
     fn default() -> Self {
-        Self::new(NodeMemory::get_current().get_statement_pool())
+        Self::new(MemoryPool::get_current())
     }
 }
 
@@ -118,12 +97,14 @@ impl MemoryReservation {
     pub fn resize(&self, byte_count: usize) -> SqlResult<()> {
         let (old_bytes, new_bytes) = (self.byte_count.load(Ordering::Relaxed), round_up_bytes(byte_count));
         if new_bytes > old_bytes {
+            let class = if new_bytes <= SMALL_RESERVATION_BYTES { MemoryClass::Serving } else { MemoryClass::Query };
+            self.pool.check_allocation(class, new_bytes - old_bytes)?;
             let usable_bytes = self.pool.get_usable_bytes(new_bytes);
             let add = |total: usize| total.checked_add(new_bytes - old_bytes).filter(|sum| *sum <= usable_bytes);
-            let result = self.pool.reserved_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add);
-            result.map_err(|total| self.pool.build_exhaustion_error(byte_count, total - old_bytes))?;
+            let result = self.pool.statement_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add);
+            result.map_err(|total| self.pool.build_statement_limit_error(byte_count, total - old_bytes))?;
         } else if new_bytes < old_bytes {
-            self.pool.reserved_bytes.fetch_sub(old_bytes - new_bytes, Ordering::Relaxed);
+            self.pool.statement_bytes.fetch_sub(old_bytes - new_bytes, Ordering::Relaxed);
         }
         self.byte_count.store(new_bytes, Ordering::Relaxed);
         Ok(())
@@ -134,14 +115,16 @@ impl MemoryReservation {
     pub fn try_grow_backlog(&self, byte_count: usize) -> bool {
         /// A backlog of this size is kept even if memory is short, so that a reader that keeps up is not suspended.
         const SMALL_BACKLOG_BYTES: usize = 16 << 10;
-        let has_spare_memory = || self.get_attainable_bytes() >= self.pool.get_reserved_bytes() + 2 * byte_count;
+        let has_spare_memory = || self.get_attainable_bytes() >= self.pool.get_statement_bytes() + 2 * byte_count;
         (byte_count <= SMALL_BACKLOG_BYTES || has_spare_memory()) && self.grow_to(byte_count).is_ok()
     }
 
     /// Returns the size to which the reservation could grow now, if that is large.
     pub fn get_attainable_bytes(&self) -> usize {
-        let free_bytes = self.pool.get_usable_bytes(usize::MAX).saturating_sub(self.pool.get_reserved_bytes());
-        free_bytes.saturating_add(self.byte_count.load(Ordering::Relaxed))
+        let free_bytes = self.pool.get_usable_bytes(usize::MAX).saturating_sub(self.pool.get_statement_bytes());
+        free_bytes
+            .min(self.pool.get_free_bytes(MemoryClass::Query))
+            .saturating_add(self.byte_count.load(Ordering::Relaxed))
     }
 }
 
@@ -150,7 +133,7 @@ impl Drop for MemoryReservation {
     fn drop(&mut self) {
         let byte_count = *self.byte_count.get_mut();
         if byte_count > 0 {
-            self.pool.reserved_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+            self.pool.statement_bytes.fetch_sub(byte_count, Ordering::Relaxed);
         }
     }
 }
@@ -168,7 +151,8 @@ mod tests {
         fn reservations_stay_within_the_limit_and_are_returned(
             steps in prop::collection::vec((0..24usize, 0..24u32, any::<usize>()), 0..200),
         ) {
-            let pool = Box::leak(Box::new(MemoryPool::new(LIMIT_BYTES)));
+            let pool = Box::leak(Box::new(MemoryPool::new(false)));
+            pool.set_statement_limit_bytes(LIMIT_BYTES);
             let reservations: Vec<_> = (0..24).map(|_| MemoryReservation::new(pool)).collect();
             let mut sizes = [0; 24];
             for (index, bit_count, bits) in steps {
@@ -181,12 +165,12 @@ mod tests {
                 if should_fit {
                     sizes[index] = rounded_bytes;
                 }
-                prop_assert_eq!(pool.get_reserved_bytes(), sizes.iter().sum::<usize>());
-                prop_assert!(pool.get_reserved_bytes() <= LIMIT_BYTES);
+                prop_assert_eq!(pool.get_statement_bytes(), sizes.iter().sum::<usize>());
+                prop_assert!(pool.get_statement_bytes() <= LIMIT_BYTES);
             }
             prop_assert!(reservations[0].grow_to(usize::MAX).is_err());
             drop(reservations);
-            prop_assert_eq!(pool.get_reserved_bytes(), 0);
+            prop_assert_eq!(pool.get_statement_bytes(), 0);
         }
     }
 }

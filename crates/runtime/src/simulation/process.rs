@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_repr::memory::NodeMemory;
+use tidemark_repr::memory::{MemoryKind, NodeMemory};
 use tokio::sync::{Semaphore, SetOnce};
 use tokio::time::Instant;
 
@@ -186,6 +186,17 @@ impl Process {
     /// Returns the time of its computations, plus that of all its cores while it was slowed.
     pub(crate) fn get_cpu_time(&self) -> Duration {
         self.get_slowed_duration() * CORE_COUNT as u32 + self.state.lock().cpu_time
+    }
+
+    /// Returns a constant for code and buffers, plus the size of rows, history and view state. The account of buffers is
+    /// useless here: it has the simulated disk, and depends on `RUST_LOG`.
+    pub(crate) fn measure_resident_bytes(&self) -> u64 {
+        use MemoryKind::{Collection, History, Hold, ViewState};
+        const IDLE_BYTES: u64 = 100 << 20;
+        const PAGE_BYTES: u64 = 64 << 10;
+        let usages = self.memory.list_usage();
+        let counted = usages.iter().filter(|usage| matches!(usage.kind, Collection | History | Hold | ViewState));
+        IDLE_BYTES + counted.map(|usage| usage.byte_count).sum::<u64>().next_multiple_of(PAGE_BYTES)
     }
 
     pub(super) fn draw_task_delay(&self) -> Option<Duration> {

@@ -82,6 +82,8 @@ pub enum Service {
     CoordinatorProbe,
     /// Peeks whose result is read a page at a time.
     PagedPeek,
+    /// The memory that an ingest worker sets aside for the writes that another one admits.
+    MemoryGrant,
 }
 
 /// A failure of a connection or of a request.

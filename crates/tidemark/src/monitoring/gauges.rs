@@ -31,7 +31,7 @@ pub async fn render_gauges(monitor: &Monitor) -> String {
         record_process(monitor);
         record_memory_accounts();
         if monitor.role == Role::Frontend {
-            let reserved_bytes = NodeMemory::get_current().get_statement_pool().get_reserved_bytes();
+            let reserved_bytes = NodeMemory::get_current().get_pool().get_statement_bytes();
             gauge!("tidemark_sql_reserved_bytes").set(reserved_bytes as f64);
         }
         // The leader's answer is current also while the timeline stalls.

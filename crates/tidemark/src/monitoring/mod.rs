@@ -23,7 +23,7 @@ use tidemark_client::ControlClient;
 use tidemark_frontend::FrontendHandle;
 use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::node::NodeHealth;
-use tidemark_repr::memory::{NodeMemory, release_free_memory};
+use tidemark_repr::memory::NodeMemory;
 use tidemark_runtime::timing::{MAINTENANCE_INTERVAL, STATUS_TIMEOUT};
 use tidemark_runtime::{Network, RpcPool, Service, serve_requests};
 use tokio::time::Instant;
@@ -33,16 +33,6 @@ use self::exporter::Exporter;
 
 /// The default of the standard library.
 const LISTEN_BACKLOG: u32 = 128;
-/// The allocator keeps a free page for four seconds anyway, so a shorter interval would gain little.
-const MEMORY_RELEASE_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Keeps the resident memory of an idle process near the sum of its accounts.
-async fn release_memory_periodically() {
-    loop {
-        tokio::time::sleep(MEMORY_RELEASE_INTERVAL).await;
-        tidemark_runtime::task::spawn_blocking(release_free_memory).await.ok();
-    }
-}
 
 /// The parameters of [`Monitor::start`].
 pub struct MonitorConfig<'a> {
@@ -110,7 +100,6 @@ impl Monitor {
         tidemark_runtime::spawn(serve_requests(network, Service::Memory, move |()| {
             std::future::ready(memory.list_usage())
         }));
-        tidemark_runtime::spawn(release_memory_periodically());
         #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
         if config.role == Role::Compute {
             tidemark_runtime::huge_pages::start_promotion();

@@ -20,6 +20,8 @@ use tidemark_client::{ControlClient, NodeContext};
 use tidemark_coordinator::CoordinatorContext;
 use tidemark_protocol::control::Registration;
 use tidemark_runtime::fs::retry_while_disk_is_full;
+use tidemark_runtime::memory_limit::read_default_limit_bytes;
+use tidemark_runtime::memory_sampler::start_memory_sampler;
 use tidemark_runtime::timing::WARNING_INTERVAL;
 use tidemark_runtime::{
     DeploymentIdentity, Network, NetworkConfig, NodeCredentials, Service, StopSignals, Superseded, serve_requests,
@@ -32,7 +34,7 @@ pub use exclusion::RestartRequired;
 use identity::{CoordinatorOptions, DirectoryIdentity};
 pub use identity::{fetch_identity, read_stored_identity};
 pub use lost_cuts::share_epochs;
-pub use options::parse_role;
+pub use options::{MIN_MEMORY_LIMIT_BYTES, parse_memory_limit, parse_role};
 use options::{NodeCommand, NodeOptions};
 use standby::SupersededMarker;
 use tidemark_protocol::node::Deployment;
@@ -83,6 +85,7 @@ fn run_role<RoleConfig: clap::Args>(
     let marker = SupersededMarker::new(&options.data_dir);
     let result = runtime.block_on(async {
         lock = Some(retry_while_disk_is_full(|| async { files::lock_directory(&options.data_dir) }).await?);
+        start_memory_sampler(options.memory_limit_bytes.or_else(read_default_limit_bytes).unwrap_or(usize::MAX))?;
         let mut signals = StopSignals::install()?;
         let shutdown_timeout = options.shutdown_timeout;
         let node = BoundNode::bind(options).await?;

@@ -13,6 +13,15 @@ pub fn parse_role(name: &str) -> Result<Role, String> {
     role.ok_or_else(|| "expected coordinator, frontend, ingest, compute or serving".into())
 }
 
+/// The code and the buffers of an idle node take up to half of this.
+pub const MIN_MEMORY_LIMIT_BYTES: usize = 128 << 20;
+
+/// Parses the value of `--memory-limit-bytes`.
+pub fn parse_memory_limit(text: &str) -> Result<usize, String> {
+    let limit_bytes = text.parse().ok().filter(|limit_bytes| *limit_bytes >= MIN_MEMORY_LIMIT_BYTES);
+    limit_bytes.ok_or_else(|| format!("expected a number of bytes of at least {MIN_MEMORY_LIMIT_BYTES}"))
+}
+
 /// The options of all roles.
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeOptions {
@@ -61,6 +70,9 @@ pub struct NodeOptions {
     /// The number of network threads [default: 1 for a coordinator, else the number of cores].
     #[arg(long)]
     pub threads: Option<std::num::NonZeroUsize>,
+    /// The node's whole budget of memory [default: the memory of its cgroup or machine, less a margin of at most a fifth].
+    #[arg(long, value_parser = parse_memory_limit)]
+    pub memory_limit_bytes: Option<usize>,
     /// How long a frontend lets running statements and open transactions finish after SIGTERM.
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     pub shutdown_timeout: std::time::Duration,

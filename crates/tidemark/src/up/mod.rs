@@ -1,5 +1,6 @@
 //! `tidemark up`: a local cluster with one process per node.
 
+mod memory_shares;
 mod supervisor;
 mod topology;
 
@@ -46,6 +47,9 @@ pub struct UpOptions {
     pub certificates_dir: Option<PathBuf>,
     #[command(flatten)]
     pub topology: Topology,
+    /// The memory of all nodes together [default: the memory of the cgroup or machine, less a margin of at most a fifth].
+    #[arg(long, value_parser = crate::node::parse_memory_limit)]
+    pub memory_limit_bytes: Option<usize>,
     /// The delay before a node that exited is started again.
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     pub restart_delay: Duration,

@@ -9,6 +9,7 @@ use tidemark_protocol::node::Deployment;
 use tokio::net::TcpSocket;
 
 use super::UpOptions;
+use super::memory_shares::divide_memory;
 
 /// The number of nodes of each role. A restart keeps the counts that it does not name.
 #[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
@@ -194,6 +195,10 @@ pub fn list_nodes(
             &[format!("--sql-listen={address}"), share_threads(4 * counts.frontends)],
         );
         nodes.push(NodeProcess { sql_address: Some(address), ..node });
+    }
+    let roles: Vec<Role> = nodes.iter().map(|node| node.role).collect();
+    for (node, limit_bytes) in nodes.iter_mut().zip(divide_memory(options.memory_limit_bytes, &roles)?) {
+        node.arguments.push(format!("--memory-limit-bytes={limit_bytes}"));
     }
     let (frontends, others): (Vec<_>, Vec<_>) = nodes.iter_mut().partition(|node| node.role == Role::Frontend);
     for (index, node) in frontends.into_iter().chain(others).enumerate() {

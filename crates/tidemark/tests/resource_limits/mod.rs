@@ -6,6 +6,7 @@ mod checkpoints;
 mod descriptors;
 mod disks;
 mod memory;
+mod node_totals;
 mod statements;
 mod values;
 mod view_totals;

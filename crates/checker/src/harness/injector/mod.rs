@@ -7,6 +7,7 @@ mod fork;
 mod history;
 mod identity;
 mod lagging_view;
+mod memory;
 mod operations;
 mod overload;
 mod partitions;
@@ -273,6 +274,7 @@ impl Injector<'_> {
             FaultKind::KillOtherServingWorkers => self.restart_serving_workers(Some(node)).await?,
             FaultKind::KillAllServingWorkers => self.restart_serving_workers(None).await?,
             FaultKind::QuorumPartition => self.partition_coordinators().await,
+            FaultKind::ScarceMemory => self.fill_memory().await?,
             FaultKind::PausedCommit => self.pause_before_commit().await?,
             FaultKind::StalledPublication => self.stall_publication().await,
             FaultKind::RestartWithoutPeer => self.restart_without_peer(false).await?,

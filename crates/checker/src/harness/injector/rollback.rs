@@ -118,7 +118,7 @@ async fn kill_nodes(cluster: &Cluster, nodes: Range<usize>) -> anyhow::Result<()
 }
 
 /// The caller bounds the retries with a timeout.
-async fn connect_with_retry(cluster: &Cluster, frontend_index: usize) -> anyhow::Result<Connection> {
+pub(super) async fn connect_with_retry(cluster: &Cluster, frontend_index: usize) -> anyhow::Result<Connection> {
     loop {
         match cluster.get_frontends()?.connect(frontend_index, "public", RECOVERY_TIMEOUT).await {
             Ok(connection) => return Ok(connection),

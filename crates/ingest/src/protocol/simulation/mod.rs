@@ -443,7 +443,7 @@ impl Simulation {
             .unwrap()
             .write_to(&mut file, &Default::default(), u64::MAX)
             .unwrap();
-        let (header, tables) = CheckpointReader::open(file.as_slice()).unwrap().load_tables().unwrap();
+        let (header, tables) = CheckpointReader::open(file.as_slice()).unwrap().load_tables(|_| false).unwrap();
         (replica.state, replica.tables) = (header.state, tables);
         self.change_leader(log);
     }
