@@ -18,6 +18,7 @@ mod history;
 mod lanes;
 mod leader;
 mod loads;
+mod log_balance;
 mod log_leaders;
 mod machine;
 mod membership;

@@ -12,6 +12,8 @@ use crate::loads::Period;
 const RECENT_PERIOD_MS: f64 = 2_000.0;
 /// The time constant of sustained values, which a burst or a bulk load hardly changes.
 const SUSTAINED_PERIOD_MS: f64 = 20_000.0;
+/// A node that reports its capacity less often than this has been down.
+const MAX_REPORT_GAP_MS: u64 = 3_000;
 
 /// Moves the exponential moving `average` with the time constant `period_ms` toward `value`, which has held for `elapsed_ms`.
 fn update_average(average: f64, value: f64, elapsed_ms: u64, period_ms: f64) -> f64 {
@@ -23,6 +25,8 @@ struct CapacityRecord {
     recent_millicores: f64,
     sustained_millicores: f64,
     reported_at_ms: u64,
+    /// The first report after the last gap.
+    started_at_ms: u64,
 }
 
 impl CapacityRecord {
@@ -77,6 +81,7 @@ impl NodeLoads {
             recent_millicores: compute_average(Period::Recent, RECENT_PERIOD_MS).max(used_millicores),
             sustained_millicores: compute_average(Period::Sustained, SUSTAINED_PERIOD_MS),
             reported_at_ms: now_ms,
+            started_at_ms: now_ms - self.get_uptime_ms(node, now_ms),
         };
         self.capacities.insert(node, record);
     }
@@ -95,6 +100,12 @@ impl NodeLoads {
     pub(crate) fn remove_node(&mut self, node: NodeId) {
         self.capacities.remove(&node);
         self.sizes.remove(&node);
+    }
+
+    /// Returns for how long `node` has reported to this leader without a gap.
+    pub(crate) fn get_uptime_ms(&self, node: NodeId, now_ms: u64) -> u64 {
+        let record = self.capacities.get(&node).filter(|record| now_ms - record.reported_at_ms <= MAX_REPORT_GAP_MS);
+        record.map_or(0, |record| now_ms - record.started_at_ms)
     }
 
     pub(crate) fn has_sizes(&self, node: NodeId) -> bool {

@@ -12,6 +12,7 @@ use tidemark_protocol::operation::{Cause, Subject, WaitReason};
 use tidemark_repr::{LogId, NodeId, PartitionId, Timestamp, planted};
 
 use crate::generations::Review;
+use crate::log_balance::{LogMove, find_log_move};
 use crate::reconciler::{Action, Operation, Proposals, Replica};
 
 /// A replica that is at most this far behind another one has caught up. Their reports arrive at different times.
@@ -115,8 +116,8 @@ pub(crate) fn choose_worker<Rank: Ord>(
     })
 }
 
-/// Proposes to create the logs of all tables and to replace their lost replicas, given the replicas that are `building`
-/// and the `free_bytes` of each worker.
+/// Proposes to create the logs of all tables, to replace their lost replicas and to even them out, given the replicas
+/// that are `building` and the `free_bytes` of each worker.
 pub(crate) fn place_logs(
     review: &Review<impl WorkerHealth>,
     building: &BTreeSet<(Subject, Replica)>,
@@ -171,6 +172,15 @@ pub(crate) fn place_logs(
             proposals.operations.push((build_log_operation(review, id, cause, &log.replicas, joining), action));
             replaced_logs.push(id);
         }
+    }
+    if changes.is_empty()
+        && replaced_logs.is_empty()
+        && let Some(LogMove { log: id, leaving, joining }) = find_log_move(review, &workers, &free_bytes)
+    {
+        let log = &metadata.logs[&id];
+        let action = Action::Change(vec![MetadataChange::SetLog(id, replace_member(log, true, leaving, joining))]);
+        proposals.operations.push((build_log_operation(review, id, Cause::UnevenLoad, &log.replicas, joining), action));
+        replaced_logs.push(id);
     }
     if changes.is_empty() {
         changes.extend(rebalance_log_leaders(&workers, &leaders, &replaced_logs));

@@ -4,6 +4,7 @@ mod command_limits;
 mod copies;
 
 mod generations;
+mod log_balance;
 mod log_membership;
 mod reconciler;
 mod requests;
