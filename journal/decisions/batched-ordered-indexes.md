@@ -40,3 +40,19 @@ An item takes 24 bytes instead of 22, because a leaf has up to 47 items instead 
 
 - **Batches for the initial contents.** A load took 560 to 660 ns per row instead of 440 to 570: its tree stays in the cache, and the second search is pure cost. An index build gained nothing either. Both add one item at a time.
 - **Sorting a batch** was not built. A view gets tens of items per cut in thousands of leaves, so no two share one.
+
+## Why streams and the store still take rows
+
+The plan had columns in the fan-out, on streams and into the store. None was built, because a profile with the columnar operators bounds their gain. It has 450 views at 47,000 changes/s, and 3.4 server cores.
+
+| Step | What it could remove | Cores |
+|---|---|--:|
+| Fan-out on batches | All filters and projections at the source | 0.08 |
+| Chunks on streams | The dataflow's decoding of rows | 0.03 |
+| Batches into the store | The encoding of keys | 0.02 |
+
+A stream gets about ten rows per cut there, and twenty in `host`. A chunk of that size takes 25 ns per row to encode and decode, against the 30 that it saves, and a single row takes 220.
+
+The compute workers' network threads take 0.6 cores at any rate of changes. A worker sends about 17 packets per cut and receives as many: from 4 ingest workers and the coordinator, to both frontends, and
+to and from each worker with a dependent view, itself included. One network thread instead of four saved 0.08 cores. The next steps are therefore longer cuts, a stream within one worker without a socket
+(a fifth of its packets), and dependent views on the workers of their inputs.

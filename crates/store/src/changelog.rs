@@ -1,53 +1,30 @@
 //! The recent updates of a partition in timestamp order.
+//!
+//! Most of a long changelog is never read, so its older batches are compressed. A compressed block can begin at or before
+//! the since, and readers skip those times.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use foldhash::fast::FixedState;
 use tidemark_repr::memory::{MemoryAccount, measure_retained_bytes};
-use tidemark_repr::{Diff, Key, RowRef, Timestamp, UpdateBatch, prefetch_value};
+use tidemark_repr::{Timestamp, UpdateBatch, prefetch_value};
 
-use crate::selection::extract_key;
+use crate::change_block::ChangeBlock;
 use crate::undo_log::release_capacity;
 
-/// A batch of the changelog. It is read outside the partition's lock.
-pub(crate) struct LoggedBatch {
-    pub batch: UpdateBatch,
-    /// The hash of each row's primary key, from the first lookup that undoes this batch onwards.
-    key_hashes: OnceLock<Box<[u32]>>,
-}
+/// Batches are compressed together once they take this much memory. It is the window of LZ4.
+const BLOCK_BYTES: usize = 64 << 10;
+/// A stream reads a larger batch in several passes, each of which would decompress it.
+const MAX_COMPRESSED_BATCH_BYTES: usize = 1 << 20;
 
-/// Returns the hash by which [`LoggedBatch::iter_candidates`] finds `key`.
-pub(crate) fn hash_key(key: &Key) -> u32 {
-    FixedState::default().hash_one(key.as_bytes()) as u32
-}
-
-impl LoggedBatch {
-    /// Returns the number of rows, if their keys are hashed.
-    pub fn count_key_hashes(&self) -> Option<usize> {
-        self.key_hashes.get().map(|hashes| hashes.len())
-    }
-
-    /// Iterates over the rows whose `key_columns` have `hash`. Every call must pass the same columns.
-    pub fn iter_candidates(&self, key_columns: &[usize], hash: u32) -> impl Iterator<Item = (&RowRef, Diff)> {
-        let hash_row = |(row, _)| hash_key(&extract_key(row, key_columns));
-        let hashes = self.key_hashes.get_or_init(|| self.batch.rows.iter().map(hash_row).collect());
-        let hashes = if hashes.contains(&hash) { &hashes[..] } else { &[] };
-        let rows = hashes.iter().zip(self.batch.rows.iter());
-        rows.filter(move |(row_hash, _)| **row_hash == hash).map(|(_, update)| update)
-    }
-}
-
-/// A batch with its timestamp and its memory, so that searches and truncation read no batch.
-pub(crate) type ChangelogEntry = (Timestamp, usize, Arc<LoggedBatch>);
+/// A block with its last timestamp and its memory before compression, so that searches and truncation read no block.
+pub(crate) type ChangelogEntry = (Timestamp, usize, Arc<ChangeBlock>);
 
 /// Charges `memory` with the batch that `allocate_batch` returns.
 pub(crate) fn create_entry(memory: &MemoryAccount, allocate_batch: impl FnOnce() -> UpdateBatch) -> ChangelogEntry {
     let _scope = memory.enter();
-    let (logged, byte_count) =
-        measure_retained_bytes(|| Arc::new(LoggedBatch { batch: allocate_batch(), key_hashes: OnceLock::new() }));
-    (logged.batch.timestamp, byte_count, logged)
+    let (block, byte_count) = measure_retained_bytes(|| Arc::new(ChangeBlock::new(allocate_batch())));
+    (block.get_first_timestamp(), byte_count, block)
 }
 
 /// Like [`create_entry`], for a copy of `batch`. The original can be a slice of a much larger message.
@@ -58,8 +35,10 @@ pub(crate) fn copy_entry(memory: &MemoryAccount, batch: &UpdateBatch) -> Changel
 
 #[derive(Default)]
 pub(crate) struct Changelog {
-    batches: VecDeque<ChangelogEntry>,
+    blocks: VecDeque<ChangelogEntry>,
     byte_count: usize,
+    /// No batch through this time is left to compress.
+    compressed_timestamp: Timestamp,
 }
 
 impl Changelog {
@@ -68,43 +47,82 @@ impl Changelog {
     }
 
     pub fn count_bytes_after(&self, after: Timestamp) -> usize {
-        let later_batches = self.batches.iter().rev().take_while(|(timestamp, ..)| *timestamp > after);
-        later_batches.map(|(_, byte_count, _)| byte_count).sum()
+        let later_blocks = self.blocks.iter().rev().take_while(|(timestamp, ..)| *timestamp > after);
+        later_blocks.map(|(_, byte_count, _)| byte_count).sum()
     }
 
     /// Starts loading the position of the latest batch, which the next one usually shares a cache line with.
     pub fn prefetch_end(&self) {
-        self.batches.back().into_iter().for_each(prefetch_value);
+        self.blocks.back().into_iter().for_each(prefetch_value);
     }
 
     pub fn push_back(&mut self, entry: ChangelogEntry) {
         self.byte_count += entry.1;
-        self.batches.push_back(entry);
+        self.blocks.push_back(entry);
     }
 
     pub fn push_front(&mut self, entry: ChangelogEntry) {
         self.byte_count += entry.1;
-        self.batches.push_front(entry);
+        self.blocks.push_front(entry);
     }
 
-    /// Iterates over the batches with `after < timestamp < upper`.
-    pub fn iter_between(&self, after: Timestamp, upper: Timestamp) -> impl Iterator<Item = &Arc<LoggedBatch>> {
+    /// Iterates over the blocks that end after `after` and begin below `upper`.
+    pub fn iter_between(&self, after: Timestamp, upper: Timestamp) -> impl Iterator<Item = &Arc<ChangeBlock>> {
         // Most readers need only the last batch or none.
-        let start = match self.batches.iter().rev().take(4).position(|(timestamp, ..)| *timestamp <= after) {
-            Some(later_count) => self.batches.len() - later_count,
-            None => self.batches.partition_point(|(timestamp, ..)| *timestamp <= after),
+        let start = match self.blocks.iter().rev().take(4).position(|(timestamp, ..)| *timestamp <= after) {
+            Some(later_count) => self.blocks.len() - later_count,
+            None => self.blocks.partition_point(|(timestamp, ..)| *timestamp <= after),
         };
-        self.batches.range(start..).take_while(move |(timestamp, ..)| *timestamp < upper).map(|(.., batch)| batch)
+        self.blocks
+            .range(start..)
+            .take_while(move |(timestamp, _, block)| {
+                *timestamp < upper || block.get_first_timestamp().max(after + 1) < upper
+            })
+            .map(|(.., block)| block)
     }
 
-    /// Removes the batches through `since`, and returns them to be freed outside the lock.
-    pub fn truncate(&mut self, since: Timestamp) -> Vec<Arc<LoggedBatch>> {
-        let mut removed = Vec::new();
-        while let Some((_, byte_count, batch)) = self.batches.pop_front_if(|(timestamp, ..)| *timestamp <= since) {
-            self.byte_count -= byte_count;
-            removed.push(batch);
+    /// Returns the next plain blocks after `as_of` and below `upper` that should be compressed together.
+    pub fn find_compressible_blocks(&mut self, as_of: Timestamp, upper: Timestamp) -> Option<Vec<Arc<ChangeBlock>>> {
+        let after = self.compressed_timestamp.max(as_of);
+        let (mut start, mut total_bytes) = (self.blocks.partition_point(|(timestamp, ..)| *timestamp <= after), 0);
+        for (index, (timestamp, byte_count, _)) in (start..).zip(self.blocks.range(start..)) {
+            total_bytes += byte_count;
+            if *timestamp >= upper {
+                break;
+            } else if total_bytes >= BLOCK_BYTES {
+                self.compressed_timestamp = *timestamp;
+                let blocks = self.blocks.range(start..=index).map(|(.., block)| block);
+                if *byte_count <= MAX_COMPRESSED_BATCH_BYTES
+                    && blocks.clone().all(|block| block.get_errors().is_empty())
+                {
+                    return Some(blocks.cloned().collect());
+                }
+                (start, total_bytes) = (index + 1, 0);
+            }
         }
-        release_capacity(&mut self.batches);
+        None
+    }
+
+    /// Replaces `plain_blocks` by `compressed`, unless some of them have been removed.
+    pub fn replace_blocks(&mut self, plain_blocks: &[Arc<ChangeBlock>], compressed: Arc<ChangeBlock>) {
+        let earlier_count =
+            self.blocks.partition_point(|(timestamp, ..)| *timestamp < compressed.get_first_timestamp());
+        let offset = self.blocks.range(earlier_count..).position(|(.., block)| Arc::ptr_eq(block, &plain_blocks[0]));
+        let Some(start) = offset.map(|offset| earlier_count + offset) else { return };
+        let earlier_bytes: usize =
+            self.blocks.drain(start..start + plain_blocks.len() - 1).map(|(_, bytes, _)| bytes).sum();
+        let (_, byte_count, block) = &mut self.blocks[start];
+        (*byte_count, *block) = (*byte_count + earlier_bytes, compressed);
+    }
+
+    /// Removes the blocks through `since`, and returns them to be freed outside the lock.
+    pub fn truncate(&mut self, since: Timestamp) -> Vec<Arc<ChangeBlock>> {
+        let mut removed = Vec::new();
+        while let Some((_, byte_count, block)) = self.blocks.pop_front_if(|(timestamp, ..)| *timestamp <= since) {
+            self.byte_count -= byte_count;
+            removed.push(block);
+        }
+        release_capacity(&mut self.blocks);
         removed
     }
 }

@@ -48,6 +48,7 @@
 
 mod cell_heap;
 mod chain_shortcuts;
+mod change_block;
 mod changelog;
 mod current_rows;
 mod cursor;

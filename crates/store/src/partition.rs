@@ -12,6 +12,7 @@ use tidemark_repr::{
 };
 
 use crate::Retention;
+use crate::change_block::ChangeBlock;
 use crate::changelog::{Changelog, ChangelogEntry, copy_entry, create_entry};
 use crate::cursor::{Cursor, ReadStep, STEP_BYTES};
 use crate::error_history::ErrorHistory;
@@ -74,7 +75,7 @@ pub struct PartitionStats {
     pub version_bytes: usize,
     /// The number of items in the primary index and all ordered indexes.
     pub index_item_count: usize,
-    /// The memory of the changelog.
+    /// The memory of the changelog before its compression.
     pub changelog_bytes: usize,
 }
 
@@ -352,17 +353,44 @@ impl Partition {
             return Err(ReadError::Compacted { since: state.retention.since });
         }
         let mut changes = Changes { batches: Vec::new(), upper: self.get_upper() };
-        let mut byte_count = 0;
-        for batch in state.changelog.iter_between(after, changes.upper).map(|logged| &logged.batch) {
-            if byte_count >= limit_bytes && changes.batches.last().is_some_and(|last| last.timestamp < batch.timestamp)
-            {
-                changes.upper = batch.timestamp;
+        // This selects enough blocks, which are then decompressed without the lock.
+        let (mut blocks, mut byte_count, mut full_timestamp) = (SmallVec::<[_; 2]>::new(), 0, None);
+        for block in state.changelog.iter_between(after, changes.upper) {
+            let first_timestamp = block.get_first_timestamp();
+            if full_timestamp.is_some_and(|timestamp| timestamp < first_timestamp) {
+                changes.upper = first_timestamp;
                 break;
             }
-            byte_count += batch.get_byte_size();
-            changes.batches.push(batch.clone());
+            full_timestamp = (byte_count >= limit_bytes && first_timestamp > after).then_some(first_timestamp);
+            byte_count += if first_timestamp > after { block.get_batch_bytes() } else { 0 };
+            blocks.push(block.clone());
+        }
+        drop(state);
+        byte_count = 0;
+        for block in blocks {
+            for batch in block.read_batches().iter().filter(|batch| batch.timestamp > after) {
+                let is_next_time = changes.batches.last().is_some_and(|last| last.timestamp < batch.timestamp);
+                if batch.timestamp >= changes.upper || byte_count >= limit_bytes && is_next_time {
+                    return Ok(Changes { upper: changes.upper.min(batch.timestamp), ..changes });
+                }
+                byte_count += batch.get_byte_size();
+                changes.batches.push(batch.clone());
+            }
         }
         Ok(changes)
+    }
+
+    /// Compresses one block of the changes below `upper`, without blocking readers or the writer meanwhile. Returns false
+    /// if too few are left. Restored history stays as it is, so that no block has a time that can be restored again.
+    pub fn compress_changes(&self, upper: Timestamp) -> bool {
+        let upper = upper.min(self.get_upper());
+        let Some(blocks) = self.state.write().changelog.find_compressible_blocks(self.as_of, upper) else {
+            return false;
+        };
+        let batches = Vec::from_iter(blocks.iter().map(|block| block.get_plain_batch().expect("the block is new")));
+        let compressed = self.changelog_memory.charge_allocations(|| Arc::new(ChangeBlock::compress_batches(&batches)));
+        self.state.write().changelog.replace_blocks(&blocks, compressed);
+        true
     }
 
     /// Checks that `timestamp` is readable, and returns the time at which to read the indexes. If that
@@ -431,9 +459,11 @@ impl Partition {
             {
                 keys.iter().filter_map(|key| state.table.find_next_change(key, timestamp)).min()
             }
-            _ if timestamp >= state.retention.since => {
-                state.changelog.iter_between(timestamp, upper).next().map(|logged| logged.batch.timestamp)
-            }
+            _ if timestamp >= state.retention.since => state
+                .changelog
+                .iter_between(timestamp, upper)
+                .next()
+                .map(|block| block.get_first_timestamp().max(timestamp + 1)),
             _ => Some(timestamp + 1),
         };
         next_change.map_or(upper, |change| change.min(upper))

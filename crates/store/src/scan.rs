@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::{Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch};
 
-use crate::changelog::{LoggedBatch, hash_key};
+use crate::change_block::{ChangeBlock, hash_key};
 use crate::cursor::{Cursor, ReadStep, STEP_BYTES};
 use crate::error_history::add_error;
 use crate::partition::{Partition, ReadError};
@@ -26,6 +26,7 @@ const BATCH_COST_HASH_COUNT: usize = 256;
 /// The scan pins its timestamp, so it completes whatever is written or compacted meanwhile.
 pub struct Scan<P: Deref<Target = Partition> = Arc<Partition>> {
     partition: P,
+    timestamp: Timestamp,
     /// The pinned time at which the indexes are read.
     index_timestamp: Timestamp,
     horizon: Sequence,
@@ -33,7 +34,7 @@ pub struct Scan<P: Deref<Target = Partition> = Arc<Partition>> {
     selection: Selection,
     errors: Vec<(SqlError, Diff)>,
     /// The batches between the requested time and `index_timestamp` that are not in `corrections` yet.
-    undo_batches: Vec<Arc<LoggedBatch>>,
+    undo_blocks: Vec<Arc<ChangeBlock>>,
     /// The hash of the selection's key, if it is one primary key and there are batches to undo.
     key_hash: Option<u32>,
     /// What to add to a row's multiplicity in the index.
@@ -54,16 +55,16 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         partition.pins.lock().push(index_timestamp);
         let horizon = state.table.find_horizon(index_timestamp);
         let cursor = Cursor::new(&state.table, &selection);
-        let undo_batches: Vec<_> = state.changelog.iter_between(timestamp, index_timestamp + 1).cloned().collect();
+        let undo_blocks: Vec<_> = state.changelog.iter_between(timestamp, index_timestamp + 1).cloned().collect();
         let mut errors = state.errors.get_errors(index_timestamp);
         let entry_cost = state.table.get_entry_cost(index_timestamp);
         drop(state);
-        for (error, diff) in undo_batches.iter().flat_map(|logged| &logged.batch.errors) {
+        for (error, diff) in undo_blocks.iter().flat_map(|block| block.get_errors()) {
             add_error(&mut errors, error, -diff);
         }
-        let is_cursor_ordered = !cursor.is_sequential() && undo_batches.is_empty();
+        let is_cursor_ordered = !cursor.is_sequential() && undo_blocks.is_empty();
         let key_hash = match (&cursor, &selection) {
-            (Cursor::Primary { .. }, Selection::Keys { keys, .. }) if keys.len() == 1 && !undo_batches.is_empty() => {
+            (Cursor::Primary { .. }, Selection::Keys { keys, .. }) if keys.len() == 1 && !undo_blocks.is_empty() => {
                 Some(hash_key(&keys[0]))
             }
             _ => None,
@@ -72,12 +73,13 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             key_hash,
             entry_cost,
             partition,
+            timestamp,
             index_timestamp,
             horizon,
             needs_sort: selection.get_order() != ScanOrder::Any && !is_cursor_ordered,
             selection,
             errors: errors.into_iter().collect(),
-            undo_batches,
+            undo_blocks,
             corrections: HashMap::default(),
             cursor: Some(cursor),
             deferred_rows: Vec::new(),
@@ -96,7 +98,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             partition: self.partition.clone(),
             selection: self.selection.clone(),
             errors: self.errors.clone(),
-            undo_batches: self.undo_batches.clone(),
+            undo_blocks: self.undo_blocks.clone(),
             corrections: self.corrections.clone(),
             cursor: Some(Cursor::new(&state.table, &self.selection)),
             deferred_rows: Vec::new(),
@@ -106,7 +108,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
 
     /// Returns the number of changes that the scan has yet to undo, because its time is older than the indexes.
     pub fn count_undo_rows(&self) -> usize {
-        self.undo_batches.iter().map(|logged| logged.batch.rows.len()).sum()
+        self.undo_blocks.iter().map(|block| block.get_row_count()).sum()
     }
 
     /// Adds `sign` times the selected rows and the errors of `batch` to the result, which no chunk may have been read
@@ -130,13 +132,14 @@ impl<P: Deref<Target = Partition>> Scan<P> {
     /// Returns whether the scan has yet to undo more changes than one chunk takes, because its time is
     /// older than the indexes.
     pub fn needs_long_undo(&self) -> bool {
-        self.count_quick_batches() < self.undo_batches.len()
+        self.count_quick_blocks() < self.undo_blocks.len()
     }
 
     /// Returns how many of the next batches can be undone together, because their keys are hashed.
-    fn count_quick_batches(&self) -> usize {
+    fn count_quick_blocks(&self) -> usize {
         let mut remaining_count = self.key_hash.map_or(0, |_| CHUNK_HASH_COUNT);
-        let hash_counts = self.undo_batches.iter().rev().map_while(|logged| logged.count_key_hashes());
+        let hash_counts =
+            self.undo_blocks.iter().rev().map_while(|block| block.count_quickly_searched_rows(self.key_hash?));
         let fits_chunk = |hash_count: &usize| {
             remaining_count = remaining_count.saturating_sub(hash_count + BATCH_COST_HASH_COUNT);
             remaining_count > 0
@@ -168,9 +171,9 @@ impl<P: Deref<Target = Partition>> Scan<P> {
     pub fn read_chunk(&mut self, entry_limit: usize) -> Option<RowBatch> {
         let entry_limit = entry_limit.max(1);
         let mut rows = RowBatchBuilder::default();
-        if !self.undo_batches.is_empty() {
-            let remaining_count = self.undo_batches.len() - self.count_quick_batches().max(1);
-            self.undo_batches.split_off(remaining_count).iter().for_each(|logged| self.undo_batch(logged));
+        if !self.undo_blocks.is_empty() {
+            let remaining_count = self.undo_blocks.len() - self.count_quick_blocks().max(1);
+            self.undo_blocks.split_off(remaining_count).iter().for_each(|block| self.undo_block(block));
         } else if self.cursor.is_some() {
             self.read_index(entry_limit.div_ceil(self.entry_cost), &mut rows);
         } else if self.deferred_rows.is_empty() {
@@ -182,13 +185,11 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         Some(rows.finish())
     }
 
-    fn undo_batch(&mut self, logged: &LoggedBatch) {
+    fn undo_block(&mut self, block: &ChangeBlock) {
         let Self { selection, corrections, .. } = self;
-        let undo_update = |(row, diff): (&RowRef, Diff)| add_correction(corrections, selection, row, -diff);
-        match self.key_hash {
-            Some(hash) => logged.iter_candidates(selection.get_columns(), hash).for_each(undo_update),
-            None => logged.batch.rows.iter().for_each(undo_update),
-        }
+        let key = self.key_hash.map(|hash| (selection.get_columns(), hash));
+        let undo_update = |row: &RowRef, diff: Diff| add_correction(corrections, selection, row, -diff);
+        block.visit_rows(self.timestamp + 1..=self.index_timestamp, key, undo_update);
     }
 
     fn read_index(&mut self, entry_budget: usize, rows: &mut RowBatchBuilder) {

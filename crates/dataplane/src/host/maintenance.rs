@@ -29,6 +29,12 @@ const PIN_DELAY_MS: u64 = 5_000;
 const REVIEWED_SNAPSHOT_COUNT: usize = 64;
 /// A round compacts about this many of the replicas that have no history. That only advances their since.
 const QUIET_REPLICA_COUNT: usize = 256;
+/// Changes are compressed at this age. Stale reads and streams that are briefly behind need younger ones.
+const COMPRESSION_DELAY_MS: u64 = 4_000;
+/// A shorter history, such as the default one, would expire soon after its compression.
+const MIN_COMPRESSED_HISTORY_MS: u64 = 15_000;
+/// A replica is searched for such changes in one of this many rounds.
+const COMPRESSION_ROUND_INTERVAL: usize = 4;
 /// Besides the checkpoint that it has, a log needs space for a second one, for as much log again, and for segments.
 const LOG_RESERVE_FACTOR: u64 = 3;
 
@@ -111,6 +117,8 @@ struct Maintenance {
     /// They are no sign of a slow disk.
     tolerated_bytes: usize,
     round_count: usize,
+    /// The replicas of this round whose changelog is long.
+    compressible_replicas: Vec<Arc<Replica>>,
     /// The written timestamp and the size of each replica whose last compaction has left no history.
     quiet_replicas: HashMap<PartitionId, (Timestamp, usize)>,
 }
@@ -133,6 +141,16 @@ impl Maintenance {
             && host.history.is_reserve_reached(count_pending_bytes(host, &replicas, &compaction));
         host.is_history_full.store(is_backlog_full || is_disk_full, Ordering::Relaxed);
         self.index_builds.build_indexes(&replicas, deadline);
+        self.compress_changes(&compaction, deadline);
+    }
+
+    /// Compresses the old changes of `compressible_replicas`. The replicas take turns until `deadline`.
+    fn compress_changes(&mut self, compaction: &Compaction, deadline: Instant) {
+        let upper = compaction.get_index_since().saturating_sub(COMPRESSION_DELAY_MS);
+        while !self.compressible_replicas.is_empty() {
+            self.compressible_replicas
+                .retain(|replica| Instant::now() < deadline && replica.store.compress_changes(upper));
+        }
     }
 
     fn update_indexes(&mut self, host: &HostState, replicas: &[Arc<Replica>]) {
@@ -184,6 +202,12 @@ impl Maintenance {
                 true => self.quiet_replicas.insert(replica.id, (written_timestamp, stats.live_bytes)),
                 false => self.quiet_replicas.remove(&replica.id),
             };
+            if stats.changelog_bytes > 0
+                && intervals.since + MIN_COMPRESSED_HISTORY_MS < compaction.get_index_since()
+                && phase.is_multiple_of(COMPRESSION_ROUND_INTERVAL)
+            {
+                self.compressible_replicas.push(replica.clone());
+            }
             live_bytes += stats.live_bytes;
             usage.changelog_bytes += stats.changelog_bytes;
             usage.version_bytes += stats.version_bytes;
