@@ -14,6 +14,7 @@ advanced each view's store and fan-out, and updated its reported frontier. That 
 3. A sleeping view's store reads that upper. Peeks that wait for a later time register their replica with it.
 4. The streams of a sleeping view move to sets of the shared upper, not of the view. Otherwise each downstream view would have an upper of its own, and a cut would still visit all of them.
 5. The worker's frontiers count the healthy followers of an upper together. Once that upper is overdue, they are classified one by one again.
+6. A shared upper stops at the next change of a temporal filter among its readers, wakes that reader, and continues. It also stops at the last cut whose metadata the worker has, since a later one can replace a view.
 
 One lock per client orders every sleep, wake-up and shared advance. The proof is then short: a worker sends a stream's leave before the set's advance, on the same connection.
 
@@ -44,5 +45,5 @@ The fan-out fell from 0.04 cores at 18 cuts/s to 0.003 at 80, because it also vi
 
 ## Next steps
 
-A view with a pending change of a temporal filter does not sleep, and neither does a frontend's cache or subscription. Each still costs its delivery per cut. A shared upper needs a queue of deadlines for them.
+A frontend's caches and subscriptions do not sleep. Each still costs its delivery per cut.
 A worker also advances each idle table partition at each cut.

@@ -35,6 +35,7 @@ impl IdleReader for IdleView {
     fn leave_shared_upper(&self, id: u64, upper: Timestamp) {
         self.gate.set_upper(upper);
         metrics::gauge!("tidemark_compute_idle_views").decrement(1);
+        metrics::counter!("tidemark_view_wakeups_total").increment(1);
         self.partition.leave_shared_upper(id);
         self.view.update_frontiers(|frontiers, partition| frontiers.leave_shared_upper(partition));
     }

@@ -29,3 +29,23 @@ async fn a_chain_of_views_sleeps_between_changes() {
     query_rows(&client, "DROP TABLE loads CASCADE").await;
     wait_for_idle_views(&cluster, 0.0).await;
 }
+
+#[tokio::test]
+async fn a_temporal_view_sleeps_until_its_next_change() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    let schema = "CREATE TABLE loads (due_ms bigint PRIMARY KEY);
+        INSERT INTO loads VALUES (9000000000000);
+        CREATE MATERIALIZED VIEW pending AS SELECT count(*) FROM loads WHERE mz_now() < due_ms;
+        CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM loads";
+    query_rows(&client, schema).await;
+    wait_for_idle_views(&cluster, 2.0).await;
+    let due_ms = query_integer(&client, "SELECT mz_now()::bigint + 4000 FROM total").await;
+    query_rows(&client, &format!("INSERT INTO loads VALUES ({due_ms})")).await;
+    let inserted_at = query_integer(&client, "SHOW last_commit_timestamp").await;
+    for timestamp in [due_ms - 1, due_ms, due_ms + 200] {
+        let total = 1 + i64::from(inserted_at <= timestamp);
+        let expected = format!("{}|{total}", if timestamp < due_ms { total } else { 1 });
+        assert_eq!(query_rows(&client, &format!("SELECT * FROM pending, total AS OF {timestamp}")).await, [expected]);
+    }
+}

@@ -33,6 +33,8 @@ const COUNTERS: &[(&str, &str, &str)] = &[
     ("paged scans", "tidemark_paged_scans_total", ""),
     ("snapshot admissions", "tidemark_snapshot_admissions_total", ""),
     ("snapshot installs", "tidemark_raft_snapshot_installs_total", ""),
+    ("compressed change blocks", "tidemark_history_compressed_blocks_total", ""),
+    ("wake-ups of idle views", "tidemark_view_wakeups_total", ""),
     ("stream chunks", "tidemark_stream_chunks_total", ""),
     ("stream switches", "tidemark_stream_switches_total", ""),
     ("view rebuilds", "tidemark_view_rebuilds_total", ""),

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::admission::{AdmissionRequests, Assignment, SnapshotAdmission};
 use super::chunk_budget::{ChunkBudget, ChunkReservation};
 use super::consumer::{CheckContext, Consumer, ConsumerState, MIN_STALL_CHECKS, WaitingReader};
-use super::idle::IdleReader;
+use super::idle::{ConsumerRegistry, IdleReader};
 use super::route::StreamRoute;
 use super::{StreamAdvance, StreamError};
 use crate::ClusterView;
@@ -202,6 +202,7 @@ impl StreamClient {
             let consumers = self.0.links.context.lock().review_readers(version);
             consumers.iter().filter_map(|consumer| consumer.lock().wake_reader()).for_each(Waker::wake);
             self.0.links.context.lock().set_limit(limit);
+            ConsumerRegistry::pass_deadlines(&self.0.links.context);
         });
     }
 
@@ -258,7 +259,7 @@ impl UpdateStream {
         self.consumer.lock().inline_handler = Some(Box::new(handler));
     }
 
-    /// Lets a pending [`UpdateStream::recv_unhandled`] without a limit sleep while all sources are idle. The upper then
+    /// Lets a pending [`UpdateStream::recv_unhandled`] sleep up to its limit while all sources are idle. The upper then
     /// advances through `reader` instead of the inline handler, at a cost that all sleeping readers of those sources share.
     pub fn set_idle_reader(&mut self, reader: Arc<dyn IdleReader>) {
         self.consumer.lock().idle_reader = Some(reader);

@@ -7,10 +7,14 @@
 //! out of its set before the set passes an update of that stream. That message, like any other that names the stream and like
 //! the end of the stream, wakes the reader before the next advance of the set is applied.
 //!
+//! A reader can have a *deadline*, such as the next change of a temporal filter. Its shared upper stops there until it has woken.
+//!
 //! A consumer's lock is taken before that of the [`ConsumerRegistry`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::task::Waker;
 
 use parking_lot::Mutex;
 use tidemark_repr::Timestamp;
@@ -40,6 +44,9 @@ struct IdleSet {
     shared_upper_ids: BTreeSet<u64>,
 }
 
+/// A reader with its consumer and its deadline.
+type SleepingReader = (Weak<Consumer>, Arc<dyn IdleReader>, Timestamp);
+
 struct SharedUpper {
     /// Ascending and distinct.
     set_ids: Vec<u64>,
@@ -47,7 +54,9 @@ struct SharedUpper {
     /// `upper` at the previous check.
     checked_upper: Timestamp,
     /// By the id of their consumer. There is at least one.
-    readers: BTreeMap<u64, (Weak<Consumer>, Arc<dyn IdleReader>)>,
+    readers: BTreeMap<u64, SleepingReader>,
+    /// The deadline of each reader, with the id of its consumer.
+    deadlines: BTreeSet<(Timestamp, u64)>,
 }
 
 /// A stream's membership in an idle set. Its reader must be awake when it is dropped.
@@ -88,6 +97,8 @@ pub(super) struct ConsumerRegistry {
     shared_uppers: BTreeMap<u64, SharedUpper>,
     /// By their `set_ids`.
     shared_upper_ids: HashMap<Vec<u64>, u64>,
+    /// The shared uppers that have stopped at a deadline.
+    stopped_ids: BTreeSet<u64>,
     /// No shared upper passes it.
     limit: Option<Timestamp>,
     reviewed_version: u64,
@@ -121,9 +132,33 @@ impl ConsumerRegistry {
 
     fn update_shared_upper(&mut self, id: u64) {
         let upper = self.compute_upper(&self.shared_uppers[&id].set_ids);
-        if let Some(shared) = self.shared_uppers.get_mut(&id).filter(|shared| shared.upper < upper) {
-            shared.upper = upper;
-            shared.readers.values().take(1).for_each(|(_, reader)| reader.advance_shared_upper(id, upper));
+        let shared = self.shared_uppers.get_mut(&id).expect("the shared upper exists");
+        let (deadline, _) = *shared.deadlines.first().expect("a shared upper has a reader");
+        self.stopped_ids.extend((deadline < upper).then_some(id));
+        if shared.upper < upper.min(deadline) {
+            shared.upper = upper.min(deadline);
+            shared.readers.values().take(1).for_each(|(_, reader, _)| reader.advance_shared_upper(id, shared.upper));
+        }
+    }
+
+    /// Wakes the readers at whose deadlines shared uppers have stopped, and lets those continue. It must follow
+    /// [`Self::advance_set`] and [`Self::set_limit`], under no lock.
+    pub fn pass_deadlines(registry: &Mutex<Self>) {
+        let take_stopped_upper = || {
+            let mut registry = registry.lock();
+            let id = registry.stopped_ids.pop_first()?;
+            let consumers = registry.shared_uppers.get(&id).into_iter().flat_map(|shared| {
+                let deadlines = shared.deadlines.range(..=(shared.upper, u64::MAX));
+                deadlines.filter_map(|(_, consumer_id)| shared.readers[consumer_id].0.upgrade())
+            });
+            Some((id, Vec::from_iter(consumers)))
+        };
+        while let Some((id, consumers)) = take_stopped_upper() {
+            consumers.iter().filter_map(|consumer| consumer.lock().wake_reader()).for_each(Waker::wake);
+            let mut registry = registry.lock();
+            if registry.shared_uppers.contains_key(&id) {
+                registry.update_shared_upper(id);
+            }
         }
     }
 
@@ -149,20 +184,25 @@ impl ConsumerRegistry {
             return Vec::new();
         }
         let readers = self.shared_uppers.values().flat_map(|shared| shared.readers.values());
-        readers.filter(|(_, reader)| !reader.may_sleep()).filter_map(|(consumer, _)| consumer.upgrade()).collect()
+        readers.filter(|(_, reader, _)| !reader.may_sleep()).filter_map(|(consumer, ..)| consumer.upgrade()).collect()
     }
 
-    /// Puts the `reader` of a consumer to sleep, unless its `reader_upper` is past the shared upper. Returns the id of that.
+    /// Puts the `reader` of a consumer to sleep, unless the shared upper is outside of `idle_uppers`, which end at the deadline.
+    /// Returns the id of that upper.
     pub fn start_sleep(
         &mut self,
         consumer_id: u64,
         memberships: &[&Membership],
         reader: &Arc<dyn IdleReader>,
-        reader_upper: Timestamp,
+        idle_uppers: Range<Timestamp>,
     ) -> Option<u64> {
         let set_ids = Vec::from_iter(BTreeSet::from_iter(memberships.iter().map(|membership| membership.set_id)));
+        let existing_upper = self.shared_upper_ids.get(&set_ids).map(|id| self.get_shared_upper(*id));
         let upper = self.compute_upper(&set_ids);
-        if upper < reader_upper || !reader.may_sleep() {
+        if existing_upper.is_some_and(|existing| existing != upper)
+            || !idle_uppers.contains(&upper)
+            || !reader.may_sleep()
+        {
             return None;
         }
         self.last_id += 1;
@@ -173,8 +213,11 @@ impl ConsumerRegistry {
             set.shared_upper_ids.insert(id);
         }
         let consumer = self.awake_consumers.remove(&consumer_id).expect("the consumer is awake");
-        let new_upper = SharedUpper { set_ids, upper, checked_upper: 0, readers: BTreeMap::new() };
-        self.shared_uppers.entry(id).or_insert(new_upper).readers.insert(consumer_id, (consumer, reader.clone()));
+        let new_upper =
+            SharedUpper { set_ids, upper, checked_upper: 0, readers: BTreeMap::new(), deadlines: BTreeSet::new() };
+        let shared = self.shared_uppers.entry(id).or_insert(new_upper);
+        shared.readers.insert(consumer_id, (consumer, reader.clone(), idle_uppers.end));
+        shared.deadlines.insert((idle_uppers.end, consumer_id));
         reader.follow_shared_upper(id, upper);
         Some(id)
     }
@@ -182,7 +225,8 @@ impl ConsumerRegistry {
     /// Reverses the [`Self::start_sleep`] that has returned `id`.
     pub fn end_sleep(&mut self, consumer_id: u64, memberships: &[&Membership], id: u64) {
         let shared = self.shared_uppers.get_mut(&id).expect("a shared upper outlives its readers");
-        let (consumer, reader) = shared.readers.remove(&consumer_id).expect("the consumer sleeps");
+        let (consumer, reader, deadline) = shared.readers.remove(&consumer_id).expect("the consumer sleeps");
+        shared.deadlines.remove(&(deadline, consumer_id));
         reader.leave_shared_upper(id, shared.upper);
         self.awake_consumers.insert(consumer_id, consumer);
         let is_unused = shared.readers.is_empty();
@@ -207,7 +251,7 @@ impl ConsumerRegistry {
         for shared in self.shared_uppers.values_mut() {
             let is_unchanged = std::mem::replace(&mut shared.checked_upper, shared.upper) == shared.upper;
             if includes_all || shared.upper <= if is_unchanged { pace.latest } else { pace.overdue } {
-                consumers.extend(shared.readers.values().filter_map(|(consumer, _)| consumer.upgrade()));
+                consumers.extend(shared.readers.values().filter_map(|(consumer, ..)| consumer.upgrade()));
             }
         }
     }

@@ -29,7 +29,7 @@ pub(super) struct StreamRoute {
 
 /// Returns what `responses` mean for each stream, with the stream's id, in order.
 fn list_events(responses: &[StreamResponse]) -> Vec<(u64, SourceEvent<'_>)> {
-    let mut events = Vec::new();
+    let mut events = Vec::with_capacity(GROUP_LENGTH);
     for response in responses {
         match response {
             StreamResponse::SnapshotChunk { id, batch } => events.push((*id, SourceEvent::SnapshotChunk(batch))),
@@ -77,17 +77,19 @@ impl StreamRoute {
     /// Applies the advances of idle sets among `responses`, after all the others. That is safe, because a stream that has
     /// joined a set after an advance is already past it.
     fn advance_idle_sets(link: &Link<Self>, responses: &[StreamResponse]) {
-        let mut events = Vec::new();
+        let (mut events, mut has_advanced) = (Vec::new(), false);
         for response in responses {
             let &StreamResponse::AdvanceIdleSet { set_id, upper } = response else { continue };
             // A closed link may have discarded a message that takes a stream out of the set.
             if link.routes.lock().is_none() {
-                return;
+                break;
             }
+            has_advanced = true;
             let mut registry = link.context.lock();
             events.extend(registry.advance_set(set_id, upper).map(|id| (id, SourceEvent::AdvanceIdleSet { upper })));
         }
-        if !events.is_empty() {
+        if has_advanced {
+            ConsumerRegistry::pass_deadlines(&link.context);
             Self::deliver_events(link, &events);
         }
     }

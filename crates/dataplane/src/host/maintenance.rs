@@ -150,6 +150,8 @@ impl Maintenance {
         while !self.compressible_replicas.is_empty() {
             self.compressible_replicas
                 .retain(|replica| Instant::now() < deadline && replica.store.compress_changes(upper));
+            metrics::counter!("tidemark_history_compressed_blocks_total")
+                .increment(self.compressible_replicas.len() as u64);
         }
     }
 

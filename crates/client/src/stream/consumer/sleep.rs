@@ -8,6 +8,9 @@ use tidemark_repr::Timestamp;
 use super::{ConsumerState, Source};
 use crate::stream::idle::{ConsumerRegistry, Membership};
 
+/// A shorter sleep would cost more than the advances that it saves.
+const MIN_SLEEP_MS: Timestamp = 200;
+
 /// Returns `None` unless every one of `sources` is in an idle set.
 fn list_memberships(sources: &[Source]) -> Option<SmallVec<[&Membership; 8]>> {
     sources.iter().map(|source| source.attempt.as_ref()?.membership.as_ref()).collect()
@@ -19,14 +22,15 @@ impl ConsumerState {
         if self.shared_upper_id.is_none()
             && self.is_serving
             && self.resolver.is_final()
-            && self.waiting_reader.as_ref().is_some_and(|reader| reader.max_handled_upper == Timestamp::MAX)
+            && let Some(deadline) = self.waiting_reader.as_ref().map(|reader| reader.max_handled_upper)
+            && deadline.saturating_sub(self.merger.get_delivered_upper()) >= MIN_SLEEP_MS
             && self.declined_advance.is_none()
             && self.merger.get_backlog_bytes() == 0
             && let Some(reader) = &self.idle_reader
             && let Some(memberships) = list_memberships(&self.sources).filter(|memberships| !memberships.is_empty())
         {
             let upper = self.merger.get_delivered_upper();
-            self.shared_upper_id = self.registry.lock().start_sleep(self.id, &memberships, reader, upper);
+            self.shared_upper_id = self.registry.lock().start_sleep(self.id, &memberships, reader, upper..deadline);
         }
     }
 
