@@ -19,7 +19,7 @@ import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 VIEW_COUNT = 20
@@ -97,7 +97,7 @@ def start_tidemark(stack: contextlib.ExitStack, binary: str, flags: list[str], c
 
 
 def start_postgres(
-    stack: contextlib.ExitStack, program_directory: str, client_count: int, cpus: list[int]
+    stack: contextlib.ExitStack, program_directory: str, client_count: int, cpus: list[int], flags: Sequence[str] = ()
 ) -> tuple[int, str]:
     directory = stack.enter_context(tempfile.TemporaryDirectory())
     options: dict[str, Any] = {"cwd": directory}
@@ -123,6 +123,7 @@ def start_postgres(
         str(port),
         "-N",
         str(client_count + 10),
+        *flags,
     ]
     # With a generic plan, PostgreSQL plans a prepared statement once instead of at least six times.
     command += ["-c", "shared_buffers=512MB", "-c", "plan_cache_mode=force_generic_plan"]

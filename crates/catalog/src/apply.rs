@@ -288,6 +288,8 @@ pub enum CatalogOp {
     },
     /// Changes the staged or the former definitions. It changes no object and no catalog version.
     Staging(StagingOp),
+    /// Changes a secret, a connection or a source.
+    Source(Box<SourceOp>),
 }
 
 /// The object of a privilege.
@@ -348,6 +350,7 @@ impl Catalog {
         ) {
             self.check_no_restore()?;
         }
+        self.check_source_tables(operation)?;
         let may_invalidate_writes = self.may_invalidate_writes(operation);
         let is_skipped = self.is_skipped(operation);
         match operation {
@@ -453,6 +456,7 @@ impl Catalog {
             }
             CatalogOp::DropCluster { id, cascade } => self.drop_cluster(*id, *cascade, timestamp)?,
             CatalogOp::CreateRole { name, options } => self.create_role(name, options, timestamp)?,
+            CatalogOp::Source(operation) => self.apply_source_operation(operation, timestamp)?,
             CatalogOp::SuspendPasswords => self.suspend_passwords()?,
             CatalogOp::AlterRole { name, options } => self.alter_role(name, options, timestamp)?,
             CatalogOp::DropRole { name } => self.drop_role(name, timestamp)?,
@@ -465,6 +469,9 @@ impl Catalog {
             CatalogOp::SetMembership { role, member, is_granted } => {
                 self.set_membership(role, member, *is_granted, timestamp)?
             }
+        }
+        if matches!(operation, CatalogOp::DropItems { .. } | CatalogOp::DropSchema { .. }) {
+            self.forget_dropped_source_tables(timestamp);
         }
         self.version += 1;
         if may_invalidate_writes {

@@ -34,6 +34,8 @@ mod replacement;
 mod reservations;
 mod restore;
 mod row_order;
+mod source_operations;
+mod sources;
 mod stage_limits;
 mod witness_set;
 mod zones;
@@ -67,6 +69,8 @@ pub use replacement::{Revision, STAGING_LEASE_MS, StagedView, StagingOp};
 pub use reservations::IdKind;
 pub use restore::RestoreStep;
 pub use row_order::{OrderOrigin, RowOrder};
+pub use source_operations::{SourceOp, TableRequest, TableSelection, build_source_table};
+pub use sources::{Credentials, PostgresConnection, Secret, Source, SourceCatalog, SourceTable, SslMode, Upstream};
 
 /// The schema of a new catalog.
 pub const DEFAULT_SCHEMA: &str = "public";
@@ -88,6 +92,8 @@ pub const MAX_PARTITION_COUNT: u32 = 64;
 pub const MAX_REPLICATION_FACTOR: u32 = 16;
 /// The largest number of columns of a relation.
 pub const MAX_COLUMN_COUNT: usize = 1600;
+/// The name of the key column of a table without a primary key. SQL cannot refer to the column.
+pub const HIDDEN_KEY_NAME: &str = "tidemark_row_id";
 /// The first object identifier of schemas and roles that users create.
 const FIRST_USER_OID: u32 = 10_000;
 
@@ -120,6 +126,8 @@ pub struct Catalog {
     replacements: replacement::Replacements,
     #[serde(skip)]
     dependents: graph::DependentIndex,
+    #[serde(default)]
+    sources: Arc<SourceCatalog>,
     /// See [`Self::with_privileges_of`].
     #[serde(skip)]
     current: Option<Arc<Catalog>>,
@@ -168,6 +176,7 @@ impl Default for Catalog {
             change_times: None,
             replacements: replacement::Replacements::default(),
             dependents: graph::DependentIndex::default(),
+            sources: Arc::default(),
             current: None,
         }
     }

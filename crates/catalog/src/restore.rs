@@ -209,6 +209,8 @@ impl Catalog {
         let roles = self.list_roles().filter(|(_, role)| role.oid >= FIRST_USER_OID);
         let mut objects = items
             .chain(schemas.map(|(name, _)| format!("schema {name}")))
+            .chain(self.sources.list_secret_names().map(|name| format!("secret {name}")))
+            .chain(self.sources.list_connections().map(|(name, _)| format!("connection {name}")))
             .chain(roles.map(|(name, _)| format!("role {name}")));
         let Some(object) = objects.next() else { return Ok(()) };
         Err(build_state_error(format!("a restore needs an empty deployment, and this one has {object}")))
@@ -232,6 +234,7 @@ impl Catalog {
             },
             schemas: source.schemas.clone(),
             roles: source.roles.clone(),
+            sources: Arc::new(self.sources.adopt_backup(&source.sources, used_id_count)),
             history: source.history.translate_for_restore(used_id_count, timestamp),
             change_times: source.change_times.clone(),
             ..self.clone()

@@ -5,7 +5,7 @@
 
 pub mod mutation;
 mod pair;
-mod postgres;
+pub mod postgres;
 pub mod random;
 pub mod scripts;
 pub mod sqllogictest;

@@ -21,22 +21,7 @@ impl ScratchPostgres {
     /// Initializes and starts a server with the C collation. The programs are found in `$POSTGRES_BIN`, or
     /// else in the newest `/usr/lib/postgresql/*/bin`, or else on the `PATH`.
     pub fn start() -> anyhow::Result<Self> {
-        let directory = tempfile::Builder::new().prefix("tidemark-postgres").tempdir()?;
-        if is_root() {
-            std::os::unix::fs::chown(directory.path(), Some(NOBODY_ID), Some(NOBODY_ID))?;
-        }
-        let output = build_command("initdb", directory.path())
-            .args([
-                "--pgdata=data",
-                "--username=postgres",
-                "--auth=trust",
-                "--locale=C",
-                "--encoding=UTF8",
-                "--no-sync",
-            ])
-            .output()
-            .context("could not run initdb; install PostgreSQL or set POSTGRES_BIN")?;
-        ensure!(output.status.success(), "initdb failed: {}", String::from_utf8_lossy(&output.stderr));
+        let directory = initialize_directory()?;
         let server = build_command("postgres", directory.path())
             .args(["-D", "data", "--listen_addresses=", "--fsync=off", "--jit=off", "--timezone=UTC", "-k"])
             .arg(directory.path())
@@ -72,6 +57,20 @@ impl Drop for ScratchPostgres {
     }
 }
 
+/// Creates a directory whose subdirectory `data` has a new database with the C collation.
+pub fn initialize_directory() -> anyhow::Result<tempfile::TempDir> {
+    let directory = tempfile::Builder::new().prefix("tidemark-postgres").tempdir()?;
+    if is_root() {
+        std::os::unix::fs::chown(directory.path(), Some(NOBODY_ID), Some(NOBODY_ID))?;
+    }
+    let output = build_command("initdb", directory.path())
+        .args(["--pgdata=data", "--username=postgres", "--auth=trust", "--locale=C", "--encoding=UTF8", "--no-sync"])
+        .output()
+        .context("could not run initdb; install PostgreSQL or set POSTGRES_BIN")?;
+    ensure!(output.status.success(), "initdb failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(directory)
+}
+
 fn is_root() -> bool {
     // SAFETY: `geteuid` has no preconditions.
     unsafe { libc::geteuid() == 0 }
@@ -84,7 +83,8 @@ fn find_program_directory() -> Option<PathBuf> {
     })
 }
 
-fn build_command(program: &str, directory: &Path) -> Command {
+/// Returns a command that runs one of PostgreSQL's programs in `directory`, as the owner of its files.
+pub fn build_command(program: &str, directory: &Path) -> Command {
     let mut command = Command::new(find_program_directory().unwrap_or_default().join(program));
     command.current_dir(directory).stdin(Stdio::null()).env_remove("PGPORT");
     if is_root() {

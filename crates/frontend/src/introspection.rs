@@ -22,6 +22,7 @@ use tidemark_timeline::InputFrontier;
 
 use crate::server::Frontend;
 use crate::settings::Definition;
+use crate::source_relations::{build_connection_rows, build_secret_rows, build_source_rows};
 
 /// Returns the name of a collection, qualified unless it is in the default schema.
 pub fn format_collection_name(catalog: &Catalog, id: CollectionId) -> String {
@@ -74,6 +75,12 @@ pub async fn build_runtime_rows(
         "tidemark.operations" => builder.push_operations().await?,
         "tidemark.throttles" => builder.push_throttles().await?,
         "tidemark.archives" => builder.push_archives().await?,
+        "tidemark.sources" => return Ok(build_source_rows(frontend, catalog, user).await),
+        "tidemark.connections" | "tidemark.secrets"
+            if !(builder.metadata.catalog.contains_role(user) && builder.metadata.catalog.is_superuser(&user.name)) => {
+        }
+        "tidemark.connections" => return Ok(build_connection_rows(catalog)),
+        "tidemark.secrets" => return Ok(build_secret_rows(catalog)),
         "tidemark.holds" => builder.push_holds().await?,
         "tidemark.memory" => builder.push_memory_usage().await,
         "pg_catalog.pg_stat_activity" => {

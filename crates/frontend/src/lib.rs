@@ -25,6 +25,7 @@ mod security;
 mod server;
 mod session;
 mod settings;
+mod source_relations;
 mod statement;
 mod statement_cache;
 mod subscribe;

@@ -53,6 +53,7 @@ pub struct Frontend {
     pub workers: IntrospectionClient,
     pub writes: WriteClient,
     pub admission: WriteAdmission,
+    pub sources: tidemark_source::Sources,
     /// The time from the start of a batch of reads to its last result.
     pub read_seconds: metrics::Histogram,
     /// The time from sending a commit to its publication.
@@ -97,6 +98,15 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
     let node_count = node.control.get_metadata().nodes.len();
     let limits = ConnectionLimits::for_process(config.max_connections, node_count)?;
     config.max_connections = limits.session_count;
+    let writes = WriteClient::new(node.network.clone(), node.control.clone());
+    let admission = WriteAdmission::start(node.control.clone());
+    let sources = tidemark_source::Sources::start(tidemark_source::Clients {
+        control: node.control.clone(),
+        reads: reads.clone(),
+        peeks: peeks.clone(),
+        writes: writes.clone(),
+        admission: admission.clone(),
+    });
     let frontend = Arc::new(Frontend {
         foreground: Destination::new_pool(Priority::Foreground),
         background: Destination::new_pool(Priority::Background),
@@ -113,8 +123,9 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
         streams,
         subscriber_groups: SubscriberGroups::default(),
         workers: IntrospectionClient::new(&node),
-        writes: WriteClient::new(node.network.clone(), node.control.clone()),
-        admission: WriteAdmission::start(node.control.clone()),
+        writes,
+        admission,
+        sources,
         read_seconds: metrics::histogram!("tidemark_sql_read_seconds"),
         commit_seconds: metrics::histogram!("tidemark_sql_commit_seconds"),
         config,

@@ -21,6 +21,7 @@ use tidemark_sql::{BindContext, BoundStatement, Plan, Statement};
 
 use crate::protocol::CommandTag;
 use crate::security::hash_passwords;
+use crate::session::sources::SourceInputs;
 use crate::statement_cache::ScriptAccount;
 use crate::subscribe::is_table_projection;
 
@@ -160,6 +161,7 @@ pub struct Compiled {
     pub read_set: Arc<CatalogReadSet>,
     /// Whether it is a subscription to columns of one table even without the optimizer, which can remove a constant filter.
     pub is_table_projection: bool,
+    pub source_inputs: SourceInputs,
     /// The text for `pg_stat_activity`.
     pub activity_text: Arc<str>,
     /// The catalog for which the plan was last found valid. It is compared by address, because uncommitted DDL creates
@@ -178,6 +180,7 @@ impl Compiled {
             dependencies: BTreeSet::new(),
             read_set: Arc::default(),
             is_table_projection: false,
+            source_inputs: SourceInputs::default(),
             activity_text: Arc::default(),
             catalog: ArcSwapWeak::new(Weak::new()),
             context: Arc::default(),
@@ -352,7 +355,7 @@ impl Compiler<'_> {
     fn compile_statement(&self, mut bound: BoundStatement) -> SqlResult<Arc<Compiled>> {
         let mut activity_text = &self.text[..self.text.floor_char_boundary(MAX_ACTIVITY_TEXT_BYTES)];
         if let Plan::Ddl(ddl) = &mut bound.plan
-            && hash_passwords(&mut ddl.operations)?
+            && (hash_passwords(&mut ddl.operations)? || ddl.tag.ends_with("SECRET"))
         {
             activity_text = ddl.tag;
         }
@@ -369,6 +372,7 @@ impl Compiler<'_> {
             action,
             parameter_types: bound.parameter_types,
             columns: bound.columns.map(Arc::from),
+            source_inputs: SourceInputs::new(self.catalog, &bound.dependencies),
             dependencies: bound.dependencies,
             read_set: bound.read_set,
             is_table_projection,

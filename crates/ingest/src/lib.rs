@@ -18,6 +18,7 @@ mod frontiers;
 mod load;
 mod memory_grants;
 mod protocol;
+mod relative_changes;
 mod replica;
 mod tables;
 mod worker;

@@ -9,13 +9,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_protocol::write::{DELETE, PartitionReads, PartitionWrites};
+use tidemark_protocol::write::{DELETE, PartitionReads, PartitionWrites, UPSERT};
 use tidemark_repr::hash::HashSet;
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowBatchBuilder, RowRef, Timestamp, UpdateBatch};
 use tidemark_store::{Change, Partition, Selection};
 
 use crate::protocol::TableReader;
+use crate::relative_changes::{clear_rows, resolve_changes};
 
 /// When the changelog no longer reaches a transaction's read timestamp, a partition with at most
 /// this many rows is compared with its held snapshot. A larger one needs an index for every filter.
@@ -222,7 +223,10 @@ impl Tables {
         }
         let table = self.ensure_table(partition, &first.key_columns);
         let mut min_column_count = usize::MAX;
-        for (row, _) in writes.iter().flat_map(|writes| &writes.changes).filter(|(_, diff)| *diff != DELETE) {
+        for (row, diff) in writes.iter().flat_map(|writes| &writes.changes).filter(|(_, diff)| *diff != DELETE) {
+            if diff != UPSERT {
+                return writes.iter().for_each(|writes| self.apply_relative_writes(timestamp, writes));
+            }
             let column_count = row.count_columns();
             min_column_count = min_column_count.min(column_count);
             table.max_column_count = table.max_column_count.max(column_count);
@@ -247,6 +251,20 @@ impl Tables {
             table.store.apply_upserts(timestamp, changes.by_ref().take(SLICE_CHANGE_COUNT));
         }
         table.last_write = timestamp;
+    }
+
+    fn apply_relative_writes(&mut self, timestamp: Timestamp, writes: &PartitionWrites) {
+        let table = self.ensure_table(writes.partition, &writes.key_columns);
+        if writes.may_change_any_row() {
+            table.last_write = timestamp;
+            return clear_rows(&table.store, timestamp);
+        }
+        let changes = resolve_changes(&table.store, writes);
+        self.apply_writes(
+            writes.partition,
+            timestamp,
+            &[PartitionWrites { changes, kept_columns: Vec::new(), ..writes.clone() }],
+        );
     }
 
     /// Declares the times below `upper` complete in every partition that is not detached.

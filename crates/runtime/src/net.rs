@@ -90,7 +90,7 @@ impl From<tokio::net::TcpStream> for TcpStream {
 
 impl TcpStream {
     /// Dials `address`, which is `host:port`, from the node that listens on `own_ip`. Nagle's algorithm is off.
-    pub(crate) async fn connect(address: &str, own_ip: IpAddr) -> anyhow::Result<Self> {
+    pub async fn connect(address: &str, own_ip: IpAddr) -> anyhow::Result<Self> {
         return_if_simulated!(Ok(Self(Backend::Simulated(network::Stream::connect(address.parse()?).await?))));
         let stream = connect_to_any(tokio::net::lookup_host(address).await?, own_ip).await?;
         stream.set_nodelay(true)?;

@@ -94,6 +94,12 @@ const MEMBERSHIP_BUGS: [PlantedBug; 3] = [
     PlantedBug { name: "stale-register-count", faults: &[(CoordinatorGrowth, CoordinatorLeader)] },
 ];
 
+/// Bugs of the offset protocol of sources.
+const SOURCE_BUGS: [PlantedBug; 2] = [
+    PlantedBug { name: "source-offset-unchecked", faults: &[(Pause, Frontend); 3] },
+    PlantedBug { name: "source-offset-after-rows", faults: &[(Kill, Frontend)] },
+];
+
 pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
     let shorten_schedule =
         |bug: PlantedBug| PlantedBug { faults: bug.faults.get(..MAX_STEP_COUNT).unwrap_or(bug.faults), ..bug };
@@ -105,6 +111,7 @@ pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
         .chain(WITNESS_BUGS)
         .chain(STAGING_BUGS)
         .chain(MEMBERSHIP_BUGS)
+        .chain(SOURCE_BUGS)
         .map(shorten_schedule)
 }
 

@@ -28,7 +28,7 @@ mod parser;
 pub mod plan;
 mod system;
 
-pub use binder::{bind, bind_as_of, collect_read_set, list_upgrade_operations};
+pub use binder::{append_view_changes, bind, bind_as_of, collect_read_set, is_widening, list_upgrade_operations};
 pub use logical::gate::gate_subqueries;
 pub use parser::parse;
 pub use plan::{BindContext, BoundStatement, Plan};

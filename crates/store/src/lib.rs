@@ -55,6 +55,7 @@ mod cursor;
 mod error_history;
 mod hash_index;
 mod item_tree;
+mod latest_rows;
 mod lookup;
 mod ordered_index;
 mod partition;

@@ -35,6 +35,7 @@ mod serving;
 mod sessions;
 mod shared_streams;
 mod skipping_views;
+mod sources;
 mod sql;
 mod staged_transactions;
 mod streamed_results;

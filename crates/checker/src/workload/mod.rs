@@ -16,6 +16,7 @@ mod restored;
 mod retained;
 pub(crate) mod schema;
 mod session;
+mod source_reader;
 mod subscriber;
 mod transactor;
 mod writer;

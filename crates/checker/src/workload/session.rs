@@ -75,6 +75,8 @@ pub enum Activity {
     PlanReuser,
     /// Commits random DDL with rows, and reads the names, columns and rows of earlier timestamps.
     Migrator,
+    /// Compares the table of a source with its offset.
+    SourceReader,
     /// Replaces views under their dependents.
     Redefiner,
 }
@@ -161,6 +163,7 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     let dashboard =
         InteractiveReader(&[Relation::TotalsCopy, Relation::Totals, Relation::Leaders, Relation::LargeTotals]);
     let others = others.chain([dashboard, Subscriber(Relation::TotalsCopy, 100), RetainedReader, Migrator, Redefiner]);
+    let others = others.chain([SourceReader]);
     probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
 }
 
@@ -173,6 +176,8 @@ pub struct Session {
     pub operation_count: usize,
     /// The first of the ids that only this feed writes.
     pub first_feed_id: Option<i64>,
+    /// The offset of the source at the last read.
+    pub source_offset: i64,
     pub resume_point: Option<ResumePoint>,
     /// The previous and the current series of a migrator.
     pub migration_series: Vec<MigrationSeries>,
@@ -193,6 +198,7 @@ impl Session {
             frontend_index: index,
             operation_count: 0,
             first_feed_id: None,
+            source_offset: 0,
             resume_point: None,
             redefinition_series: None,
             migration_series: Vec::new(),
@@ -292,6 +298,9 @@ impl Session {
             Activity::ViewReplacer => self.replace_view(connection).await,
             Activity::Redefiner => self.redefine_and_read_history(connection).await,
             Activity::Migrator => self.migrate_and_read_history(connection).await,
+            Activity::SourceReader => {
+                self.check_source(connection, self.recorder.is_idle.load(Ordering::Relaxed)).await
+            }
             Activity::PlanReuser => self.reuse_plans(connection).await,
         }
     }

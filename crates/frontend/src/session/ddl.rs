@@ -169,7 +169,7 @@ impl Session {
         ddl.check_statements(self.ask_oracle().await?.catalog)?;
         let mut operations = Vec::from_iter(guards.into_iter().chain(self.collect_operations(&ddl)?));
         let Some(mut request) = rows else { return self.commit_operations(operations).await? };
-        let staging = self.stage_replacements(&mut operations, !request.writes.is_empty()).await?;
+        let staging = self.stage_replacements(&mut operations, request.has_changes()).await?;
         // The coordinator refuses a transaction with rows without a reason.
         let catalog = self.frontend.node.control.get_metadata().catalog.clone();
         CatalogCapacity::default().admit_operations(&catalog, &operations)?;

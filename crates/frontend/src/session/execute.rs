@@ -61,6 +61,9 @@ impl Session {
         if command.is_none() && matches!(portal.state, PortalState::Unstarted) && self.needs_revocation_check() {
             Box::pin(self.wait_and_fail_if_revoked(&portal.prepared)).await?;
         }
+        if matches!(portal.state, PortalState::Unstarted) && self.may_wait_for_sources(compiled) {
+            Box::pin(self.wait_for_sources(&portal.prepared, position)).await?;
+        }
         if let (PortalState::Unstarted, Action::Select(select)) = (&portal.state, &compiled.action)
             && row_limit == usize::MAX
             && select.is_deferrable()
@@ -115,6 +118,9 @@ impl Session {
             (portal.prepared, portal.parameters) =
                 self.run_computation(|session| session.bind_arguments(name, arguments, &portal.parameters)).await??;
             portal.has_named_statement = true;
+            if self.may_wait_for_sources(&portal.prepared.compiled) {
+                self.wait_for_sources(&portal.prepared, position).await?;
+            }
             // A description of `EXECUTE` has the columns of its target.
             portal.prepared.is_described.store(true, std::sync::atomic::Ordering::Relaxed);
             if self.needs_revocation_check() {

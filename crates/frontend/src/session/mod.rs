@@ -30,6 +30,7 @@ mod result_columns;
 mod scheduled_write;
 mod simple;
 mod snapshot;
+pub(crate) mod sources;
 mod staging;
 mod streamed_results;
 mod transaction;

@@ -100,7 +100,7 @@ impl PendingDdl {
         let mut operations = Vec::from_iter(conditions.map(CatalogOp::Require));
         let user = &source.context.user;
         operations.extend((user != user.get_session_user()).then(|| CatalogOp::RequireRole(user.clone())));
-        for operation in &plan.operations {
+        for operation in &tidemark_source::expand_operations(&plan.operations, &self.catalog).await? {
             if let CatalogOp::AlterRole { options, .. } = operation
                 && let Some((setting, Some(text))) = &options.setting
             {

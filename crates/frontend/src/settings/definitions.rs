@@ -97,6 +97,7 @@ pub const DEFINITIONS: &[Definition] = {
         Definition::new("password_encryption", "scram-sha-256", Fixed(&["scramsha256"]), "Only scram-sha-256 is supported."),
         Definition::new(super::ROLE_SETTING, super::role::NO_ROLE, Free, "The role whose privileges the session uses, or none for its user."),
         Definition::new("row_security", "on", Free, "Accepted for dump files. There are no row policies."),
+        Definition::new("real_time_recency", "off", Typed(apply_real_time_recency), "Whether a read waits until its sources have all earlier commits of their upstreams: on or off."),
         Definition::new("search_path", "\"$user\", public", Typed(apply_search_path), "The comma-separated schemas that are searched for unqualified names."),
         Definition::new("server_encoding", "UTF8", ReadOnly, "The encoding of stored text.").mark_reported(),
         Definition::new("server_version", SERVER_VERSION, ReadOnly, "The PostgreSQL release that Tidemark follows.").mark_reported(),
@@ -159,6 +160,11 @@ fn apply_message_level(values: &mut Values, text: &str) -> Option<String> {
 fn apply_cluster(values: &mut Values, text: &str) -> Option<String> {
     values.update_bind_context(|context| context.cluster = (!text.is_empty()).then(|| text.to_owned()));
     Some(text.to_owned())
+}
+
+fn apply_real_time_recency(values: &mut Values, text: &str) -> Option<String> {
+    values.has_real_time_recency = parse_boolean(text)?;
+    Some(format_boolean(values.has_real_time_recency).to_owned())
 }
 
 fn apply_default_read_only(values: &mut Values, text: &str) -> Option<String> {

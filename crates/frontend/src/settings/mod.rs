@@ -39,6 +39,8 @@ pub struct Values {
     pub tcp_user_timeout: Option<Duration>,
     /// `min_timestamp`.
     pub min_timestamp: Option<Timestamp>,
+    /// `real_time_recency`.
+    pub has_real_time_recency: bool,
     /// `default_transaction_read_only`.
     pub is_default_read_only: bool,
     /// Whether `client_min_messages` admits notices.
@@ -61,6 +63,7 @@ impl Values {
             idle_in_transaction_timeout: Some(Duration::from_secs(60)),
             tcp_user_timeout: Some(DEFAULT_TCP_USER_TIMEOUT),
             min_timestamp: None,
+            has_real_time_recency: false,
             is_default_read_only: false,
             sends_notices: true,
             sends_warnings: true,

@@ -55,7 +55,7 @@ pub struct PendingIndex {
     partitions: HashMap<PartitionId, PendingPartition>,
     /// The partitions in which each transaction has an entry.
     transactions: HashMap<TransactionId, Vec<PartitionId>>,
-    /// The pending writes that stand for a stage.
+    /// The pending writes that may change any row of their partition.
     placeholders: Vec<(TransactionId, PartitionId)>,
 }
 
@@ -75,7 +75,7 @@ impl PendingIndex {
             let pending = self.partitions.entry(writes.partition).or_default();
             pending.unindexed_writes.entry(id).or_default().push(writes.clone());
             touched.push(writes.partition);
-            self.placeholders.extend(writes.is_placeholder().then_some((id, writes.partition)));
+            self.placeholders.extend(writes.may_change_any_row().then_some((id, writes.partition)));
         }
         self.transactions.insert(id, touched);
     }
@@ -85,7 +85,7 @@ impl PendingIndex {
         self.transactions.contains_key(&id)
     }
 
-    /// Returns whether a transaction other than `id` is about to commit a stage to a partition of `reads`.
+    /// Returns whether a transaction other than `id` is about to commit a stage to, or to clear, a partition of `reads`.
     pub fn has_staged_write(&self, id: TransactionId, reads: &[PartitionReads]) -> bool {
         let mut others = self.placeholders.iter().filter(|(writer, _)| *writer != id);
         others.any(|(_, partition)| reads.iter().any(|reads| reads.partition == *partition))

@@ -50,9 +50,11 @@ pub struct AdmissionLimits {
 /// Returns whether `writes` are so large that the other partitions of their log should not wait for them. With the
 /// default `uncut_bytes`, smaller ones take at most a few intervals between cuts to apply.
 pub fn is_bulk_write<'a>(writes: impl IntoIterator<Item = &'a PartitionWrites>, uncut_bytes: usize) -> bool {
-    let measure_writes =
-        |writes: &PartitionWrites| writes.changes.get_byte_size() + CHANGE_COST_BYTES * writes.changes.len();
-    writes.into_iter().map(measure_writes).sum::<usize>() > uncut_bytes / 2
+    let mut byte_count = 0;
+    writes.into_iter().any(|writes| {
+        byte_count += writes.changes.get_byte_size() + CHANGE_COST_BYTES * writes.changes.len();
+        byte_count > uncut_bytes / 2 || writes.may_change_any_row()
+    })
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -351,12 +353,10 @@ impl<Responder> Sequencer<Responder> {
     fn must_wait_for_bulk_write(&self, submission: &Submission, tables: &impl TableReader) -> bool {
         let request = &submission.request;
         let writes = if is_staging(request.stage) { &[][..] } else { &request.writes };
-        let is_bulk =
-            || writes.iter().any(PartitionWrites::is_placeholder) || is_bulk_write(writes, self.limits.uncut_bytes);
         tables.has_detached_partitions()
             && (request.reads.iter().any(|reads| tables.is_detached(reads.partition))
                 || writes.iter().any(|writes| tables.is_detached(writes.partition))
-                || (tables.is_draining() && is_bulk()))
+                || (tables.is_draining() && is_bulk_write(writes, self.limits.uncut_bytes)))
     }
 
     fn register_submission(&mut self, submission: &Submission) {

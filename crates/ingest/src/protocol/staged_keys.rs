@@ -45,6 +45,8 @@ struct IndexedStage {
     /// The other stages that write a key that this one has read.
     conflicting_stages: BTreeSet<StageId>,
     has_conflict: bool,
+    /// Whether it writes rows whose keys it does not name.
+    has_clear: bool,
 }
 
 /// The keys of the chunks that were appended in one term.
@@ -63,6 +65,7 @@ impl StagedKeys {
     pub fn record_chunk(&mut self, id: StageId, index: u32, request: &CommitRequest) {
         let mut stage = self.stages.remove(&id).unwrap_or_default();
         stage.chunk_indexes.insert(index);
+        stage.has_clear |= request.writes.iter().any(PartitionWrites::may_change_any_row);
         stage.read_partitions.extend(request.reads.iter().map(|reads| reads.partition));
         let mut add_key = |partition, key: &Key, flag| {
             let hash = hash_key(&self.hasher, partition, key);
@@ -91,7 +94,7 @@ impl StagedKeys {
 
     /// Records that the commit or prepare of the stage `id` is appended. `writes` are its placeholders.
     pub fn record_stage_commit(&mut self, id: StageId, chunk_count: u32, writes: &[PartitionWrites]) {
-        let is_indexed = self.is_indexed(id, chunk_count);
+        let is_indexed = self.is_indexed(id, chunk_count) && !self.stages.get(&id).is_some_and(|stage| stage.has_clear);
         for (_, other) in self.stages.iter_mut().filter(|(other_id, _)| **other_id != id) {
             other.has_conflict |= match is_indexed {
                 true => other.conflicting_stages.contains(&id),
@@ -106,7 +109,7 @@ impl StagedKeys {
             let mut candidates = writes.iter().filter(|writes| stage.read_partitions.contains(&writes.partition));
             stage.has_conflict = candidates.any(|writes| {
                 let mut hashes = extract_keys(writes).map(|key| hash_key(&self.hasher, writes.partition, &key));
-                hashes.any(|hash| stage.keys.get_flags(hash) & READ != 0)
+                writes.may_change_any_row() || hashes.any(|hash| stage.keys.get_flags(hash) & READ != 0)
             });
         }
     }

@@ -1,10 +1,11 @@
 //! Conflict tests between a read set and changes to its partition.
 
-use tidemark_protocol::write::{DELETE, PartitionReads, PartitionWrites};
+use tidemark_protocol::write::{DELETE, MOVE, PartitionReads, PartitionWrites};
 use tidemark_repr::hash::HashSet;
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, Timestamp, UpdateBatch};
 
 use super::filter_index::FilterIndex;
+use crate::relative_changes::split_change;
 
 /// Read access to the tables of a replica, as of its last applied cut. A partition that is absent
 /// has been dropped, so nothing is known about its changes.
@@ -66,18 +67,19 @@ pub fn has_filter_conflict(filters: &FilterIndex, writes: &PartitionWrites, tabl
     let column_count = filters.read_columns.last().map_or(0, |column| column + 1);
     // So does an upsert get its kept columns.
     let reads_kept_column = writes.kept_columns.iter().any(|column| filters.read_columns.contains(column));
-    let mut changes = writes.changes.iter().zip(extract_keys(writes));
-    changes.any(|((row, diff), key)| {
-        (diff != DELETE && (reads_kept_column || row.count_columns() < column_count || is_match(row)))
-            || tables.get_current_row(writes.partition, &key).is_some_and(|old_row| is_match(&old_row))
-    })
+    let mut new_rows = writes.changes.iter().filter(|(_, diff)| *diff != DELETE);
+    new_rows.any(|(row, diff)| diff == MOVE || reads_kept_column || row.count_columns() < column_count || is_match(row))
+        || extract_keys(writes)
+            .any(|key| tables.get_current_row(writes.partition, &key).is_some_and(|old_row| is_match(&old_row)))
 }
 
-/// Returns the primary key of each change in `writes`.
+/// Returns the primary keys that the changes in `writes` name.
 pub fn extract_keys(writes: &PartitionWrites) -> impl Iterator<Item = Key> {
     let mut packer = KeyPacker::new();
-    writes.changes.iter().map(move |(row, diff)| {
-        Key::from_bytes(if diff == DELETE { packer.pack(row) } else { packer.pack_columns(row, &writes.key_columns) })
+    writes.changes.iter().flat_map(move |(entry, diff)| {
+        let (deleted_key, row) = split_change(entry, diff, writes.key_columns.len());
+        let deleted_key = deleted_key.map(|key| Key::from_bytes(packer.pack(key)));
+        deleted_key.into_iter().chain(row.map(|row| Key::from_bytes(packer.pack_columns(row, &writes.key_columns))))
     })
 }
 
@@ -101,7 +103,7 @@ impl ProtectedReads {
     /// Returns whether `writes`, whose keys are `keys`, may change the read set.
     pub fn is_changed_by(&self, writes: &PartitionWrites, keys: &[Key], tables: &impl TableReader) -> bool {
         self.is_whole
-            || writes.is_placeholder()
+            || writes.may_change_any_row()
             || keys.iter().any(|key| self.keys.contains(key))
             || has_filter_conflict(&self.filters, writes, tables)
     }

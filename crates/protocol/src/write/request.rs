@@ -14,6 +14,19 @@ pub const UPSERT: Diff = 1;
 /// the key's datums, in key order.
 pub const DELETE: Diff = -1;
 
+/// Changes the key of a row. The entry has the datums of the old key, followed by the new row. The kept columns come from the old row.
+pub const MOVE: Diff = 2;
+
+/// Inserts a row into a table with a hidden key, even if equal rows exist. The first 12 bytes of its key must be a hash of its values.
+/// The log replaces the others with the number of the copy.
+pub const ADD_COPY: Diff = 3;
+
+/// Deletes one of the rows that [`ADD_COPY`] has inserted with the same entry.
+pub const REMOVE_COPY: Diff = 4;
+
+/// Deletes all rows. The entry has no datums, and is the only one of its [`PartitionWrites`].
+pub const CLEAR: Diff = 5;
+
 /// The reads and writes of one transaction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CommitRequest {
@@ -59,7 +72,7 @@ pub enum StageStep {
     /// Only extends the lease of the stage, as each `Append` does.
     Renew,
     /// Commits the chunks, whose number this is. `reads` has an element for each partition of their keys, and `writes` a
-    /// [placeholder](PartitionWrites::is_placeholder) for each partition of their changes.
+    /// [placeholder](PartitionWrites::may_change_any_row) for each partition of their changes.
     Commit(u32),
 }
 
@@ -123,16 +136,16 @@ pub struct PartitionWrites {
     pub partition: PartitionId,
     /// The columns of the table's primary key, in key order.
     pub key_columns: Vec<usize>,
-    /// Entries marked [`UPSERT`] or [`DELETE`], applied in order. A key may repeat.
+    /// Entries marked [`UPSERT`] or [`DELETE`], or with one of the kinds that only sources use, applied in order. A key may repeat.
     pub changes: RowBatch,
     /// The columns, ascending, that an upsert of an existing row leaves unchanged. None is part of the key.
     pub kept_columns: Vec<usize>,
 }
 
 impl PartitionWrites {
-    /// Returns whether this stands for the changes in a stage, which may concern any row of the partition.
-    pub fn is_placeholder(&self) -> bool {
-        self.changes.is_empty()
+    /// Returns whether this is a [`CLEAR`], or a placeholder: one without changes, which stands for those in a stage.
+    pub fn may_change_any_row(&self) -> bool {
+        self.changes.iter().next().is_none_or(|(_, kind)| kind == CLEAR)
     }
 }
 

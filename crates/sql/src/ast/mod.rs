@@ -2,11 +2,13 @@
 //! ignore one by accident. Identifiers are already folded to lower case unless they were quoted.
 
 mod query;
+mod source;
 mod statement;
 
 use tidemark_catalog::QualifiedName;
 
 pub(crate) use query::*;
+pub(crate) use source::*;
 pub(crate) use statement::*;
 
 /// A possibly schema-qualified name.

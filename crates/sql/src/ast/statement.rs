@@ -132,6 +132,7 @@ pub(crate) enum Show {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Ddl {
+    Source(super::SourceDdl),
     CreateTable(CreateTable),
     CreateView(Box<CreateView>),
     CreateTableAs(CreateTableAs),

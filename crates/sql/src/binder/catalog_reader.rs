@@ -190,6 +190,11 @@ impl<'a> CatalogReader<'a> {
         Ok(())
     }
 
+    /// Fails if a source writes `table`. That never changes, so it is not recorded.
+    pub(super) fn check_no_source(&self, table: &Item) -> SqlResult<()> {
+        self.catalog.check_no_source(table.id)
+    }
+
     /// Fails if the user has been dropped. Each user of a read set checks that itself.
     pub(super) fn check_user_exists(&self) -> SqlResult<()> {
         self.catalog.check_role_exists(&self.context.user)

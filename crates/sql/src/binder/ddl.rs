@@ -38,6 +38,7 @@ impl Changes {
 
 fn get_tag(ddl: &Ddl) -> &'static str {
     match ddl {
+        Ddl::Source(ddl) => ddl.tag,
         Ddl::CreateTable(_) => "CREATE TABLE",
         Ddl::CreateView(view) if view.is_materialized => "CREATE MATERIALIZED VIEW",
         Ddl::CreateView(_) => "CREATE VIEW",
@@ -98,6 +99,7 @@ impl Binder<'_> {
 
     fn bind_changes(&mut self, ddl: &Ddl) -> SqlResult<Changes> {
         match ddl {
+            Ddl::Source(ddl) => self.bind_source_ddl(ddl),
             Ddl::CreateTable(table) => self.bind_create_table(table),
             Ddl::CreateTableAs(table) => self.bind_create_table_as(table),
             Ddl::AlterSchema { name, action } => self.bind_alter_schema(name, action),

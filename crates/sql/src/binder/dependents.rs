@@ -27,7 +27,7 @@ enum Impact {
 }
 
 /// Returns whether every value of `narrow` is a value of `wide` with the same encoding.
-pub(super) fn is_widening(narrow: ScalarType, wide: ScalarType) -> bool {
+pub fn is_widening(narrow: ScalarType, wide: ScalarType) -> bool {
     use ScalarType::*;
     match (narrow, wide) {
         (Int2, Int4 | Int8) | (Int4, Int8) | (Float4, Float8) | (Numeric(_), Numeric(None)) => true,

@@ -1,8 +1,8 @@
 //! `CREATE TABLE` and `CREATE TABLE AS`.
 
 use tidemark_catalog::{
-    Check, ItemKind, Privilege, StoredExpr, Table, ViewEnvironment, check_column_count, check_partition_count,
-    format_name,
+    Check, HIDDEN_KEY_NAME, ItemKind, Privilege, StoredExpr, Table, ViewEnvironment, check_column_count,
+    check_partition_count, format_name,
 };
 use tidemark_expr::ScalarExpr;
 use tidemark_repr::{Column, Row, ScalarType, SqlError, SqlResult, SqlState};
@@ -15,9 +15,6 @@ use super::write::to_positional;
 use crate::ast::{Alias, ColumnDefinition, Constraint, CreateTable, CreateTableAs, Expr, ObjectName, SourceExpr};
 use crate::definition::format_query;
 use crate::plan::DdlStep;
-
-/// The name of the key column of a table without a primary key. SQL cannot refer to the column.
-const HIDDEN_KEY_NAME: &str = "tidemark_row_id";
 
 fn build_definition_error(message: String) -> SqlError {
     SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message)

@@ -96,6 +96,7 @@ impl Binder<'_> {
             SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("cannot change {} \"{name}\"", item.kind.get_type()))
         })?;
         privileges.iter().try_for_each(|privilege| self.catalog.check_item_privilege(item, *privilege))?;
+        self.catalog.check_no_source(item)?;
         self.dependencies.insert(item.id);
         if table.checks.is_empty() && table.defaults.iter().all(Option::is_none) {
             return Ok(Arc::clone(item));

@@ -9,6 +9,9 @@ use crate::ast::*;
 
 impl Parser<'_> {
     pub(super) fn parse_ddl(&mut self) -> SqlResult<Ddl> {
+        if let Some(ddl) = self.parse_source_ddl()? {
+            return Ok(Ddl::Source(ddl));
+        }
         match self.advance() {
             "create" => self.parse_create(),
             "alter" => self.parse_alter(),

@@ -16,6 +16,7 @@ mod query;
 mod referenced_names;
 mod references;
 mod session;
+mod source;
 mod statement;
 mod types;
 mod view;

@@ -33,6 +33,15 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "tidemark.throttles",
         "name text, schema text, view_name text, view_schema text, rows_per_second float8, backlog_rows int8, duration_ms int8",
     ),
+    declare_relation(
+        "tidemark.sources",
+        "name text, status text, error text, offset text, lag_ms int8, connection text",
+    ),
+    declare_relation(
+        "tidemark.connections",
+        "name text, host text, port int4, database text, user_name text, password_secret text",
+    ),
+    declare_relation("tidemark.secrets", "name text"),
     declare_relation("tidemark.holds", "owner text, kind text, collection text, timestamp int8, age_ms int8, pid int4"),
     declare_relation("tidemark.memory", "node text, kind text, name text, schema text, bytes int8"),
     declare_relation(

@@ -117,7 +117,7 @@ async fn an_upsert_and_a_window_stop_before_they_have_built_all_values() {
     // The last row divides by zero, unless a limit stops the statement earlier.
     let upsert = "INSERT INTO drafts SELECT generate_series(1, 30)
         ON CONFLICT (id) DO UPDATE SET body = repeat('d', 10000000 + 0 / (30 - excluded.id))";
-    assert_eq!(query_error(&client, upsert).await.0, "54000");
+    assert_eq!(query_error(&client, upsert).await.0, "53200");
     // These arguments have 300 MB.
     let window = "SELECT count(repeat('w', 3000000 + number)) OVER () FROM generate_series(1, 100) number";
     assert_eq!(query_error(&client, window).await.0, "53200");

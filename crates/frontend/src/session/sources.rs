@@ -1,0 +1,132 @@
+//! Statements that read the tables of sources wait for the first snapshots of those, and with `real_time_recency` for the upstreams.
+//!
+//! Both waits end at a published timestamp, to which they raise the session floor.
+
+use std::collections::BTreeSet;
+use std::sync::OnceLock;
+
+use futures::future::try_join_all;
+use tidemark_catalog::Catalog;
+use tidemark_client::ControlClient;
+use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, Timestamp};
+
+use super::Session;
+use super::execute::Position;
+use super::prepare::Prepared;
+use super::transaction::Block;
+use crate::statement::{Action, Compiled};
+
+/// The tables of sources on which a statement depends.
+#[derive(Default)]
+pub struct SourceInputs {
+    tables: BTreeSet<CollectionId>,
+    /// A published timestamp at which all have their first snapshot.
+    loaded_at: OnceLock<Timestamp>,
+}
+
+impl SourceInputs {
+    /// Finds them among `relations` and their inputs.
+    pub fn new(catalog: &Catalog, relations: &BTreeSet<CollectionId>) -> Self {
+        let sources = catalog.get_sources();
+        let relations = relations.iter().filter(|_| sources.list_sources().next().is_some());
+        let tables =
+            relations.flat_map(|id| catalog.list_base_tables(*id)).filter(|id| sources.find_writer(*id).is_some());
+        Self { tables: tables.collect(), loaded_at: OnceLock::new() }
+    }
+
+    async fn wait_until_loaded(&self, control: &ControlClient) -> SqlResult<Timestamp> {
+        loop {
+            let (metadata, mut loaded_at) = (control.get_metadata(), Some(0));
+            for source in metadata.catalog.get_sources().list_sources() {
+                for table in source.tables.iter().filter(|table| self.tables.contains(&table.id)) {
+                    loaded_at = loaded_at.zip(table.loaded_at).map(|(left, right)| left.max(right));
+                    table.loaded_at.map_or_else(|| source.check_not_stopped(), |_| Ok(()))?;
+                }
+            }
+            let Some(timestamp) = loaded_at else {
+                control.wait_for_metadata(metadata.version + 1).await;
+                continue;
+            };
+            control.wait_until_published(timestamp).await;
+            return Ok(*self.loaded_at.get_or_init(|| timestamp));
+        }
+    }
+}
+
+impl Session {
+    /// Returns whether [`Self::wait_for_sources`] must precede the execution of `compiled`.
+    #[inline]
+    pub(super) fn may_wait_for_sources(&self, compiled: &Compiled) -> bool {
+        let Compiled { source_inputs, action, .. } = compiled.get_row_source();
+        (!source_inputs.tables.is_empty() || self.settings.has_real_time_recency)
+            && matches!(action, Action::Select(_) | Action::Subscribe(_) | Action::Mutate { .. })
+    }
+
+    pub(super) async fn wait_for_sources(&mut self, prepared: &Prepared, position: Position) -> SqlResult<()> {
+        let has_recency = self.settings.has_real_time_recency;
+        // A prepared statement can be older than the tables that its names mean now.
+        let catalog =
+            self.find_catalog().cloned().unwrap_or_else(|| self.frontend.node.control.get_metadata().catalog.clone());
+        let plan = self.run_computation(|session| session.resolve_plan(prepared, &catalog)).await?;
+        let compiled = plan.as_ref().unwrap_or(&prepared.compiled).get_row_source();
+        let inputs = &compiled.source_inputs;
+        let loaded_at = match inputs.loaded_at.get() {
+            Some(timestamp) => *timestamp,
+            None => Box::pin(self.wait_for_first_snapshots(inputs)).await?,
+        };
+        match &self.transaction.snapshot {
+            Some(snapshot) if snapshot.timestamp < loaded_at => {
+                self.timeline.raise_floor(loaded_at);
+                let message =
+                    "could not serialize access because the transaction began before the snapshot of a source";
+                Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Retry the transaction."))
+            }
+            Some(_) => Ok(()),
+            None if has_recency && compiled.needs_timestamp() => {
+                Box::pin(self.wait_for_upstreams(inputs, loaded_at, position)).await
+            }
+            None => {
+                self.timeline.raise_floor(loaded_at);
+                Ok(())
+            }
+        }
+    }
+
+    async fn wait_for_first_snapshots(&mut self, inputs: &SourceInputs) -> SqlResult<Timestamp> {
+        let control = &self.frontend.node.control;
+        if self.transaction.pending_ddl.is_some()
+            && inputs.tables.iter().any(|id| control.get_metadata().catalog.get_item(*id).is_none())
+        {
+            let message = "a table of a source cannot be read in the transaction that creates it";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message).with_hint("Put COMMIT after the DDL."));
+        }
+        let result = self.connection.wait_for(inputs.wait_until_loaded(control)).await;
+        result.map_err(|error| {
+            error.with_detail("The statement was waiting for the snapshot of a source; see tidemark.sources.")
+        })?
+    }
+
+    async fn wait_for_upstreams(
+        &mut self,
+        inputs: &SourceInputs,
+        loaded_at: Timestamp,
+        position: Position,
+    ) -> SqlResult<()> {
+        // The later statements of a transaction read at the same timestamp, and can name any source.
+        let is_last = self.transaction.block == Block::Implicit && self.wait_and_test_last_statement(position).await?;
+        self.timeline.discard_oracle_answer();
+        let metadata = self.frontend.node.control.get_metadata();
+        let sources = metadata.catalog.get_sources().list_sources();
+        let waits = sources
+            .filter(|source| {
+                source.list_table_ids().any(|id| inputs.tables.contains(&id)) || (!is_last && source.error.is_none())
+            })
+            .map(|source| self.frontend.sources.wait_for_upstream(source));
+        let timestamps = self.connection.wait_for(try_join_all(Vec::from_iter(waits))).await;
+        let timestamps = timestamps.map_err(|error| {
+            error.with_detail("The statement was waiting for a source because of real_time_recency.")
+        })??;
+        self.timeline.raise_floor(timestamps.into_iter().fold(loaded_at, Ord::max));
+        Ok(())
+    }
+}

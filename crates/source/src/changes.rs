@@ -1,0 +1,110 @@
+//! Uncommitted changes to the tables of a source, of any size. None needs a read: the logs resolve those that depend on stored rows.
+
+use std::collections::BTreeMap;
+
+use tidemark_catalog::Item;
+use tidemark_protocol::write::{
+    CLEAR, CommitRequest, PartitionWrites, SpillFile, SpilledWrites, get_write_buffer_bytes,
+};
+use tidemark_repr::{CollectionId, Datum, Diff, PartitionId, Row, RowBatch, RowBatchBuilder, RowRef, SqlResult};
+
+/// Consecutive changes to one table that keep the same columns.
+struct Run {
+    header: PartitionWrites,
+    changes: RowBatchBuilder,
+    /// A `CLEAR` must be alone in its run.
+    is_clear: bool,
+}
+
+impl Run {
+    fn into_writes(mut self) -> PartitionWrites {
+        PartitionWrites { changes: self.changes.finish(), ..self.header }
+    }
+}
+
+/// The changes of each table, in order.
+#[derive(Default)]
+pub struct Changes {
+    file: SpillFile,
+    spilled: Vec<SpilledWrites>,
+    /// They follow `spilled`.
+    runs: BTreeMap<CollectionId, Vec<Run>>,
+    buffered_bytes: usize,
+    total_bytes: usize,
+}
+
+impl Changes {
+    /// Returns the approximate size of all changes.
+    pub fn get_byte_size(&self) -> usize {
+        self.total_bytes
+    }
+
+    /// Appends a change of the given `kind`, such as `UPSERT`, to `table`.
+    pub fn push_change(&mut self, table: &Item, row: &RowRef, kind: Diff, kept_columns: &[usize]) -> SqlResult<()> {
+        self.spill_if_full()?;
+        let (runs, is_clear) = (self.runs.entry(table.id).or_default(), kind == CLEAR);
+        let mut byte_count = row.as_bytes().len() + 2;
+        if is_clear || runs.last().is_none_or(|run| run.is_clear || run.header.kept_columns != kept_columns) {
+            let header = PartitionWrites {
+                partition: PartitionId::new(table.id, 0),
+                key_columns: table.get_key_columns().to_vec(),
+                changes: RowBatch::default(),
+                kept_columns: kept_columns.to_vec(),
+            };
+            runs.push(Run { header, changes: RowBatchBuilder::new(), is_clear });
+            byte_count += size_of::<Run>();
+        }
+        runs.last_mut().expect("a run is open").changes.push(row, kind);
+        self.buffered_bytes += byte_count;
+        self.total_bytes += byte_count;
+        Ok(())
+    }
+
+    /// Appends the deletion of all rows of `table`.
+    pub fn clear_table(&mut self, table: &Item) -> SqlResult<()> {
+        self.push_change(table, &Row::EMPTY, CLEAR, &[])
+    }
+
+    /// Appends the `later` changes.
+    pub fn append_changes(&mut self, later: Self) -> SqlResult<()> {
+        if !later.spilled.is_empty() {
+            self.spill_runs()?;
+            self.spilled.extend(later.spilled);
+        }
+        for (table, later_runs) in later.runs {
+            self.runs.entry(table).or_default().extend(later_runs);
+        }
+        self.buffered_bytes += later.buffered_bytes;
+        self.total_bytes += later.total_bytes;
+        self.spill_if_full()
+    }
+
+    fn spill_if_full(&mut self) -> SqlResult<()> {
+        if self.buffered_bytes > get_write_buffer_bytes() { self.spill_runs() } else { Ok(()) }
+    }
+
+    fn spill_runs(&mut self) -> SqlResult<()> {
+        for run in std::mem::take(&mut self.runs).into_values().flatten() {
+            self.spilled.push(self.file.append_writes(run.into_writes())?);
+        }
+        self.buffered_bytes = 0;
+        Ok(())
+    }
+
+    /// Returns a blind write of the changes.
+    pub fn into_request(self) -> CommitRequest {
+        let writes = self.runs.into_values().flatten().map(Run::into_writes).collect();
+        CommitRequest { spilled_writes: self.spilled, writes, ..CommitRequest::default() }
+    }
+}
+
+/// Returns the hidden key for `ADD_COPY` and `REMOVE_COPY` of the row with these `values`. This is an on-disk format. The hash is
+/// cryptographic, because the upstream's users choose the values.
+pub fn compute_hidden_key<'a>(values: impl Iterator<Item = Option<&'a [u8]>>) -> Datum<'static> {
+    let mut context = ring::digest::Context::new(&ring::digest::SHA256);
+    for value in values {
+        context.update(&value.map_or(u32::MAX, |bytes| bytes.len() as u32).to_le_bytes());
+        context.update(value.unwrap_or_default());
+    }
+    Datum::Uuid(*context.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
+}

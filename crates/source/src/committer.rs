@@ -1,0 +1,119 @@
+//! The offset protocol, which is the same for every kind of upstream.
+//!
+//! # Invariant
+//!
+//! At every timestamp, the tables of a source have exactly the upstream's changes through the offset in its progress table.
+//!
+//! Each batch is one serializable transaction. It writes its rows and the new offset, and it has read the progress table as of this
+//! committer's previous commit. So it commits only if nobody else has written that table since, and the stored offset is then the
+//! one at which the batch starts. The first commit only raises the epoch, which fails all later commits of earlier committers. After
+//! any failure, also one with an unknown outcome, a committer sends no further batch: its successor reads what is stored.
+//!
+//! An offset is reported to the connector, and a further batch is sent, only after the commit is published, when no fault can undo it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_catalog::{Catalog, CatalogCondition, CatalogOp, Source, SourceOp};
+use tidemark_protocol::write::{CommitRequest, PartitionReads, PartitionWrites, UPSERT};
+use tidemark_repr::{CollectionId, PartitionId, SqlResult, Timestamp, planted};
+
+use crate::batch::{Batch, BatchQueue};
+use crate::error::SourceError;
+use crate::{Clients, Progress};
+
+/// An error can quote a value of any size.
+const MAX_ERROR_BYTES: usize = 4096;
+
+/// The only writer of a source during one epoch.
+pub struct Committer<'a> {
+    clients: &'a Clients,
+    source: &'a Source,
+    /// The row that the last successful commit wrote.
+    progress: Progress,
+    /// The timestamp of that commit.
+    timestamp: Timestamp,
+}
+
+impl<'a> Committer<'a> {
+    /// Starts the next epoch. Also returns a catalog that has all changes of the earlier epochs.
+    pub async fn start_epoch(clients: &'a Clients, source: &'a Source) -> SqlResult<(Self, Arc<Catalog>)> {
+        let snapshot = clients.reads.acquire_read_snapshot().await;
+        let stored = Progress::read_table(&clients.peeks, source.progress_table, snapshot.timestamp).await?;
+        let mut committer = Self { clients, source, progress: stored.clone(), timestamp: snapshot.timestamp };
+        committer.commit_request(CommitRequest::default(), Progress { epoch: stored.epoch + 1, ..stored }).await?;
+        let metadata = clients.control.wait_for_metadata(clients.control.get_published().metadata_version).await;
+        Ok((committer, metadata.catalog.clone()))
+    }
+
+    pub fn get_progress(&self) -> &Progress {
+        &self.progress
+    }
+
+    /// Commits the batches of `queue` until it ends or one fails.
+    pub async fn commit_batches(&mut self, queue: &BatchQueue) -> SqlResult<()> {
+        while let Some(batch) = queue.pop_batches().await {
+            let offset = batch.offset.clone();
+            self.commit_batch(batch).await?;
+            queue.set_stored_offset(offset);
+        }
+        Ok(())
+    }
+
+    async fn commit_batch(&mut self, batch: Batch) -> SqlResult<()> {
+        let Batch { changes, offset, upstream_time_us, state, operations } = batch;
+        let (mut request, Source { name, version, .. }) = (changes.into_request(), self.source);
+        let operations = tidemark_sql::append_view_changes(&self.clients.control.get_metadata().catalog, operations)?;
+        let update =
+            state.map(|state| SourceOp::RecordState { name: name.clone(), version: *version, state, operations });
+        request.dependencies.operations.extend(update.map(CatalogOp::from));
+        let mut row_counts = BTreeMap::<CollectionId, u64>::new();
+        for (partition, change_count) in request.list_change_counts() {
+            *row_counts.entry(partition.collection).or_default() += change_count as u64;
+        }
+        let mut permits = Vec::new();
+        for table in row_counts.keys() {
+            permits.push(self.clients.admission.admit_write(*table).await);
+        }
+        if planted::is_active("source-offset-after-rows") {
+            self.commit_request(std::mem::take(&mut request), self.progress.clone()).await?;
+        }
+        let (offset, upstream_time_us) = (Some(offset), Some(upstream_time_us));
+        self.commit_request(request, Progress { epoch: self.progress.epoch, offset, upstream_time_us, error: None })
+            .await?;
+        metrics::counter!("tidemark_source_changes_total", "source" => name.clone())
+            .increment(row_counts.values().sum());
+        row_counts.into_iter().for_each(|(table, row_count)| self.clients.admission.record_commit(table, row_count));
+        Ok(())
+    }
+
+    /// Stores `error`, and stops the source if it is fatal. This fails if a later epoch has started, whose progress can be the cause.
+    pub async fn report_error(mut self, error: &SourceError) -> SqlResult<()> {
+        let (mut request, mut text) = (CommitRequest::default(), error.format_text());
+        text.truncate(text.floor_char_boundary(MAX_ERROR_BYTES));
+        if let SourceError::Fatal(_) = error {
+            let Source { name, version, .. } = self.source;
+            request
+                .dependencies
+                .operations
+                .push(SourceOp::Stop { name: name.clone(), version: *version, error: text }.into());
+            return self.commit_request(request, Progress { error: None, ..self.progress.clone() }).await;
+        }
+        self.commit_request(request, Progress { error: Some(text), ..self.progress.clone() }).await
+    }
+
+    async fn commit_request(&mut self, mut request: CommitRequest, progress: Progress) -> SqlResult<()> {
+        let partition = PartitionId::new(self.source.progress_table, 0);
+        request.dependencies.conditions.push(CatalogCondition::ItemExists(partition.collection));
+        request.read_timestamp = self.timestamp;
+        if !planted::is_active("source-offset-unchecked") {
+            request.reads.push(PartitionReads { is_whole: true, ..PartitionReads::new(partition) });
+        }
+        let changes = [(progress.pack_row(), UPSERT)].into_iter().collect();
+        request.writes.push(PartitionWrites { partition, key_columns: vec![0], changes, kept_columns: Vec::new() });
+        let timestamp = self.clients.writes.commit(request).await?;
+        self.clients.control.wait_until_published(timestamp).await;
+        (self.timestamp, self.progress) = (timestamp, progress);
+        Ok(())
+    }
+}

@@ -1,0 +1,91 @@
+-- Describes the publication $1 as one JSON value. It takes no lock on a table, except to print its row filter.
+WITH RECURSIVE publication AS (
+    SELECT xmin, * FROM pg_publication WHERE pubname = $1
+), published AS (
+    SELECT class.xmin, class.*, listed.schemaname, listed.attnames, listed.rowfilter
+    FROM pg_publication_tables AS listed
+    JOIN pg_namespace AS namespace ON nspname = schemaname
+    JOIN pg_class AS class ON relnamespace = namespace.oid AND relname = tablename
+    WHERE pubname = $1
+), tree (root, member) AS (
+    SELECT oid, oid FROM published
+    UNION ALL
+    SELECT root, inhrelid FROM tree JOIN pg_inherits ON inhparent = member JOIN pg_class ON oid = inhrelid WHERE relispartition
+), ancestry (root, member) AS (
+    SELECT oid, oid FROM published
+    UNION ALL
+    SELECT root, inhparent FROM ancestry JOIN pg_inherits ON inhrelid = member
+), domains (domain_oid, base_oid, base_modifier, depth) AS (
+    SELECT oid, typbasetype, typtypmod, 0 FROM pg_type WHERE typtype = 'd'
+    UNION ALL
+    SELECT domain_oid, typbasetype, typtypmod, depth + 1 FROM domains JOIN pg_type ON oid = base_oid WHERE typtype = 'd'
+), keys AS (
+    SELECT DISTINCT ON (indrelid) indrelid, indexrelid, ARRAY(
+        SELECT attname FROM unnest(indkey) WITH ORDINALITY AS part (number, position)
+        JOIN pg_attribute ON attrelid = indrelid AND attnum = number
+        WHERE position <= indnkeyatts ORDER BY position
+    ) AS names
+    FROM pg_index
+    WHERE (indisprimary OR indisreplident) AND indimmediate AND indisvalid AND indrelid IN (SELECT member FROM tree)
+    ORDER BY indrelid, indisreplident DESC
+), storage AS (
+    SELECT root,
+        json_object_agg(oid, relfilenode::int8) FILTER (WHERE relkind = 'r') AS files,
+        count(DISTINCT (relreplident, names)) FILTER (WHERE relkind = 'r' OR oid = root) > 1 AS has_mixed_identities
+    FROM tree JOIN pg_class ON oid = member LEFT JOIN keys ON indrelid = member
+    GROUP BY root
+), memberships AS (
+    SELECT root, array_agg(entry ORDER BY entry) AS entries
+    FROM ancestry JOIN pg_class ON oid = member, publication, LATERAL (
+        SELECT oid::int8 FROM pg_publication_rel WHERE prpubid = publication.oid AND prrelid = member
+        UNION ALL
+        SELECT oid::int8 FROM pg_publication_namespace WHERE pnpubid = publication.oid AND pnnspid = relnamespace
+        UNION ALL
+        -- This row changes when a table moves to another schema and back.
+        SELECT pg_depend.xmin::text::int8 FROM pg_depend, pg_publication_namespace
+        WHERE classid = 'pg_class'::regclass AND objid = member AND refclassid = 'pg_namespace'::regclass
+            AND pnpubid = publication.oid AND pnnspid = refobjid
+    ) AS membership (entry)
+    GROUP BY root
+)
+SELECT json_build_object(
+    'publishes_all_changes', pubinsert AND pubupdate AND pubdelete AND pubtruncate,
+    'enum_labels', (SELECT coalesce(json_object_agg(oid, enumlabel), '{}') FROM pg_enum),
+    'tables', ARRAY(
+        SELECT json_build_object(
+            'name', json_build_object('schema', schemaname, 'item', relname),
+            'oid', published.oid::int8,
+            'is_partitioned', relkind = 'p',
+            'row_filter', rowfilter,
+            'memberships', publication.xmin::text::int8 || entries,
+            'files', coalesce(files, '{}'),
+            'last_transaction_id', published.xmin::text::int8,
+            'has_mixed_identities', has_mixed_identities,
+            'key_index', indexrelid::int8,
+            'key_names', coalesce(names, '{}'),
+            'attribute_count', relnatts,
+            'columns', ARRAY(
+                SELECT json_build_object(
+                    'number', attnum,
+                    'name', attname,
+                    'declared_type', json_build_array(atttypid::int8, atttypmod),
+                    'base_type', coalesce(
+                        (SELECT json_build_array(base_oid::int8, base_modifier) FROM domains WHERE domain_oid = atttypid ORDER BY depth DESC LIMIT 1),
+                        json_build_array(atttypid::int8, atttypmod)
+                    ),
+                    'missing_value', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END
+                )
+                FROM pg_attribute
+                WHERE attrelid = published.oid AND attnum > 0 AND attname = ANY (attnames)
+                    -- Earlier versions list generated columns, but do not send them.
+                    AND (attgenerated = '' OR current_setting('server_version_num')::int >= 180000)
+                ORDER BY attnum
+            )
+        )
+        FROM published
+        JOIN storage ON storage.root = published.oid
+        LEFT JOIN memberships ON memberships.root = published.oid
+        LEFT JOIN keys ON indrelid = published.oid
+    )
+)
+FROM publication

@@ -1,0 +1,161 @@
+//! The PostgreSQL connector: logical replication of a publication.
+//!
+//! A table gets a snapshot at the start, and another whenever the stream cannot be trusted to have all its changes. A snapshot is one
+//! batch with the changes of the other tables up to its position, so all tables always show one state of the upstream.
+
+mod client;
+mod markers;
+mod messages;
+mod rows;
+mod schema;
+mod slots;
+mod snapshot;
+mod stream;
+mod tables;
+mod tls;
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+
+pub use markers::MarkerWriter;
+use postgres_protocol::escape::escape_identifier;
+use tidemark_catalog::Credentials;
+use tidemark_repr::{CollectionId, SqlResult, SqlState};
+
+use self::client::Client;
+use self::messages::Lsn;
+use self::schema::Publication;
+use self::slots::{REFRESH_REMEDY, SystemIdentity, check_slot, drop_earlier_slots, format_slot_name, release_slot};
+use self::snapshot::Snapshot;
+use self::stream::{Checkpoint, StreamReader, send_feedback};
+use self::tables::Tables;
+use crate::changes::Changes;
+use crate::definition::OfferedTables;
+use crate::error::{SourceError, SourceResult};
+use crate::supervisor::Epoch;
+
+/// The prefix of the logical messages that `real_time_recency` writes.
+const MARKER_PREFIX: &str = "tidemark";
+
+/// Checks that the upstream can replicate, and lists the tables of `publication`.
+pub async fn list_tables(credentials: &Credentials, publication: &str) -> SourceResult<OfferedTables> {
+    let mut client = Client::connect_for_replication(credentials).await?;
+    let sql = "SELECT current_setting('server_version_num')::int >= 150000 AND NOT pg_is_in_recovery(), current_setting('wal_level')";
+    let [is_supported, wal_level] = client.query_row(sql).await?;
+    if is_supported != "t" {
+        return Err(SourceError::new_fatal(
+            "the upstream is a standby, or too old",
+            "Connect to a primary with PostgreSQL 15 or later.",
+        ));
+    }
+    if wal_level != "logical" {
+        let remedy = "Run ALTER SYSTEM SET wal_level = logical there, and restart it.";
+        return Err(SourceError::new_fatal(format!("the upstream has wal_level = {wal_level}"), remedy));
+    }
+    let tables = Publication::fetch_description(&mut client, publication).await?.tables;
+    Ok(tables.iter().map(|table| (table.name.clone(), table.build_layout().map_err(Into::into))).collect())
+}
+
+/// Drops the slots of the source with `token`.
+pub async fn drop_all_slots(credentials: &Credentials, token: u64) -> SqlResult<()> {
+    drop_earlier_slots(&mut Client::connect(credentials).await?, token, i64::MAX, "").await
+}
+
+/// The rows of the tables `ids` at `position`, with the state that they require.
+struct PendingSnapshot<'a> {
+    tables: Tables<'a>,
+    changes: Changes,
+    position: Lsn,
+    ids: BTreeSet<CollectionId>,
+}
+
+struct Connector<'a> {
+    epoch: &'a Epoch<'a>,
+    credentials: &'a Credentials,
+    publication: &'a str,
+    client: Client,
+    checkpoint: Checkpoint<'a>,
+}
+
+/// Queues the batches that follow the stored offset.
+pub async fn produce_batches(
+    epoch: &Epoch<'_>,
+    credentials: &Credentials,
+    publication: &str,
+) -> SourceResult<Infallible> {
+    let tables = Tables::new(epoch.source, epoch.catalog)?;
+    let offset = epoch.progress.offset.as_deref().map_or(Ok(Lsn::default()), Lsn::parse_text)?;
+    let mut client = Client::connect(credentials).await?;
+    drop_earlier_slots(&mut client, epoch.source.token, epoch.progress.epoch, &tables.state.slot).await?;
+    let mut connector =
+        Connector { epoch, credentials, publication, client, checkpoint: Checkpoint { tables, offset } };
+    let mut stale_tables = epoch.source.needs_snapshot().then(BTreeSet::new);
+    loop {
+        let snapshot = match stale_tables {
+            Some(ids) => Some(Box::pin(connector.take_snapshot(ids)).await?),
+            None => None,
+        };
+        stale_tables = Some(Box::pin(connector.follow_stream(snapshot)).await?);
+    }
+}
+
+impl<'a> Connector<'a> {
+    /// Reads the tables `ids` and all others that are stale. Without a stored slot, the new one becomes that of the source.
+    async fn take_snapshot(&mut self, mut ids: BTreeSet<CollectionId>) -> SourceResult<PendingSnapshot<'a>> {
+        let (Epoch { source, progress, .. }, Checkpoint { tables, offset }) = (self.epoch, &mut self.checkpoint);
+        let mut exporter = Client::connect_for_replication(self.credentials).await?;
+        let (slot, has_slot) = (format_slot_name(source.token, progress.epoch), !tables.state.slot.is_empty());
+        // A source that cannot start must not leave a slot behind, which would keep the upstream's log.
+        tables.list_stale_tables(&Publication::fetch_description(&mut self.client, self.publication).await?)?;
+        let (identity, _) = SystemIdentity::fetch_identity(&mut exporter).await?;
+        let slot = if has_slot { format!("{slot}_{:08x}", rand::random::<u32>()) } else { slot };
+        let mut snapshot = Snapshot::create_slot(self.credentials, exporter, &slot, has_slot).await?;
+        if !has_slot {
+            (tables.state.identity, tables.state.slot, *offset) = (identity, slot, snapshot.position);
+            tables.mark_changed();
+        }
+        let (mut tables, position) = (tables.clone(), snapshot.position);
+        let publication = Publication::fetch_description(&mut snapshot.client, self.publication).await?;
+        ids.extend(tables.list_stale_tables(&publication)?);
+        let definitions = tables.adopt_definitions(&publication, |id| ids.contains(&id))?;
+        tracing::info!(source = source.name, table_count = ids.len(), %position, "reading a snapshot of the upstream");
+        metrics::counter!("tidemark_source_table_snapshots_total", "source" => source.name.clone())
+            .increment(ids.len() as u64);
+        Ok(PendingSnapshot {
+            tables,
+            changes: snapshot.read_tables(self.credentials, &definitions).await?,
+            position,
+            ids,
+        })
+    }
+
+    /// Queues batches from the checkpoint on, until the returned tables need a snapshot.
+    async fn follow_stream(&mut self, snapshot: Option<PendingSnapshot<'a>>) -> SourceResult<BTreeSet<CollectionId>> {
+        let Checkpoint { tables: Tables { state, .. }, offset } = &self.checkpoint;
+        let mut replication = Client::connect_for_replication(self.credentials).await?;
+        state.identity.check_history(&mut replication, *offset).await?;
+        release_slot(&mut self.client, &state.slot).await?;
+        let names = escape_identifier(self.publication).replace('\'', "''");
+        let options = format!("proto_version '1', publication_names '{names}', messages 'true'");
+        let result = replication
+            .query_rows(&format!("START_REPLICATION SLOT {} LOGICAL {offset} ({options})", state.slot))
+            .await;
+        // Nobody else can advance the slot from now on.
+        check_slot(&mut self.client, &state.slot, *offset).await?;
+        result?;
+        let queue = &self.epoch.queue;
+        let reader = StreamReader::new(queue, self.publication, &mut self.client, &mut self.checkpoint, snapshot);
+        let result = tokio::select! {
+            biased;
+            Err(error) = send_feedback(&mut replication.sender, queue) => Err(error.into()),
+            result = reader.read_stream(&mut replication.receiver) => result,
+        };
+        result.map_err(|error| match error {
+            // The publication did not exist at this position, so every attempt would fail here.
+            SourceError::Transient(error) if error.state == SqlState::UNDEFINED_OBJECT => {
+                SourceError::Fatal(error.with_hint(REFRESH_REMEDY))
+            }
+            error => error,
+        })
+    }
+}

@@ -1,0 +1,206 @@
+//! What the upstream's catalog says about a publication, and what a change of that means for the tables that follow it.
+//!
+//! Much DDL changes rows without sending anything: a rewrite, a change of partitions or of the publication, or a renamed enum label.
+//! Each leaves a trace in the description. Unless a difference is known to leave all rows as they were, the table needs a new snapshot.
+
+use std::collections::BTreeMap;
+
+use postgres_protocol::escape::escape_literal;
+use serde::{Deserialize, Serialize};
+use tidemark_catalog::{CatalogOp, Item, QualifiedName};
+use tidemark_repr::{Arena, Column, Datum, Row, ScalarType, TimeZone, parse_text};
+
+use super::client::{Client, build_connection_error};
+use crate::definition::TableLayout;
+use crate::error::{SourceError, SourceResult};
+
+/// Lower object identifiers mean the same type in every database.
+const FIRST_UNSTABLE_OID: u32 = 10_000;
+
+/// The object identifier and the modifier of an upstream type.
+pub type UpstreamType = (u32, i32);
+
+/// The result of `describe.sql`.
+#[derive(Deserialize)]
+pub struct Publication {
+    publishes_all_changes: bool,
+    pub enum_labels: BTreeMap<u32, String>,
+    pub tables: Vec<TableDescription>,
+}
+
+/// A published table. The catalog stores it as JSON, so a new field needs a default.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableDescription {
+    pub name: QualifiedName,
+    pub oid: u32,
+    pub is_partitioned: bool,
+    pub row_filter: Option<String>,
+    /// Identifies the versions of the catalog rows through which the table is published.
+    memberships: Vec<u32>,
+    /// The `relfilenode` of the table, or of each of its partitions.
+    pub files: BTreeMap<u32, u32>,
+    /// The transaction that last changed the table's row of `pg_class`.
+    last_transaction_id: u32,
+    has_mixed_identities: bool,
+    /// The index of the replica identity, or else the primary key unless that is deferrable.
+    key_index: Option<u32>,
+    key_names: Vec<String>,
+    /// It includes dropped and unpublished columns.
+    attribute_count: usize,
+    pub columns: Vec<ColumnDescription>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ColumnDescription {
+    number: usize,
+    pub name: String,
+    pub declared_type: UpstreamType,
+    /// It differs from `declared_type` for a domain.
+    base_type: UpstreamType,
+    /// The value in the rows that are older than the column, until the table is rewritten.
+    missing_value: Option<String>,
+}
+
+/// Returns Tidemark's equivalent of an upstream type, if it has one.
+pub fn find_scalar_type((oid, modifier): UpstreamType) -> Option<ScalarType> {
+    let base = ScalarType::from_oid(oid).filter(|base| oid < FIRST_UNSTABLE_OID && !base.has_object_names())?;
+    Some(match base.with_modifier(modifier) {
+        // The scale can also be negative.
+        ScalarType::Numeric(Some((precision, scale))) if u16::from(scale) > precision => base,
+        modified => Some(modified).filter(|modified| modified.get_modifier() == modifier).unwrap_or(base),
+    })
+}
+
+impl ColumnDescription {
+    fn to_column(&self) -> Column {
+        Column::new(&self.name, find_scalar_type(self.base_type).unwrap_or(ScalarType::Text))
+    }
+}
+
+impl Publication {
+    /// Reads the publication `name` in the snapshot of `client`.
+    pub async fn fetch_description(client: &mut Client, name: &str) -> SourceResult<Self> {
+        let (_comment, query) = include_str!("describe.sql").split_once('\n').expect("the file starts with a comment");
+        let Some([json]) = client.query_optional_row(&query.replace("$1", &escape_literal(name))).await? else {
+            let remedy = "Create it upstream. An existing source then needs ALTER SOURCE ... REFRESH.";
+            return Err(SourceError::new_fatal(format!("the upstream has no publication \"{name}\""), remedy));
+        };
+        let publication: Self = serde_json::from_str(&json).map_err(build_connection_error)?;
+        if !publication.publishes_all_changes {
+            let remedy = "Set publish = 'insert, update, delete, truncate' upstream. An existing source then needs ALTER SOURCE ... RESUME.";
+            return Err(SourceError::new_fatal(
+                format!("the publication \"{name}\" omits some kinds of changes"),
+                remedy,
+            ));
+        }
+        Ok(publication)
+    }
+
+    pub fn require_table(&self, name: &QualifiedName) -> SourceResult<&TableDescription> {
+        self.tables.iter().find(|table| table.name == *name).ok_or_else(|| {
+            let remedy = "Publish it again, or drop its table here. Then run ALTER SOURCE ... RESUME.";
+            SourceError::new_fatal(
+                format!("the upstream table {name} was dropped, renamed or removed from the publication"),
+                remedy,
+            )
+        })
+    }
+}
+
+impl TableDescription {
+    /// Returns the layout of a new table for this one. Only key columns are `NOT NULL`, because the stream does not show when the
+    /// upstream drops that constraint.
+    pub fn build_layout(&self) -> SourceResult<TableLayout> {
+        if self.has_mixed_identities {
+            // The stream would send NULL for the columns that a partition does not log.
+            let message =
+                format!("the upstream table {} and its partitions differ in their replica identity", self.name);
+            let remedy = "Give all the same primary key and REPLICA IDENTITY. An existing source then needs ALTER SOURCE ... RESUME.";
+            return Err(SourceError::new_fatal(message, remedy));
+        }
+        let find_column = |name: &String| self.columns.iter().position(|column| column.name == *name);
+        let key_columns = self.key_names.iter().map(find_column).collect::<Option<_>>().unwrap_or_default();
+        Ok(TableLayout { columns: self.columns.iter().map(ColumnDescription::to_column).collect(), key_columns })
+    }
+
+    /// Returns whether a value can contain the label of an enum.
+    pub fn has_custom_types(&self) -> bool {
+        self.columns.iter().any(|column| column.base_type.0 >= FIRST_UNSTABLE_OID)
+    }
+
+    /// Returns whether the stream has all changes of rows between this description and `later`. `truncation` is the last transaction
+    /// in the stream that has truncated the table.
+    pub fn is_continued_by(&self, later: &Self, truncation: Option<u32>) -> bool {
+        let Some((kept_columns, added_columns)) = later.columns.split_at_checked(self.columns.len()) else {
+            return false;
+        };
+        // A type changes without a rewrite only if all values keep their bytes, which fixes the text of a known type.
+        let is_same_column = |(old, new): (&ColumnDescription, &ColumnDescription)| {
+            let are_types_known = find_scalar_type(old.base_type).and(find_scalar_type(new.base_type)).is_some();
+            (old.number, &old.name) == (new.number, &new.name) && (old.base_type == new.base_type || are_types_known)
+        };
+        // Each partition has its own missing values, and the hidden key of a row depends on all its columns.
+        let are_added_values_known = !self.is_partitioned
+            && self.build_layout().is_ok_and(|layout| !layout.key_columns.is_empty())
+            && added_columns.iter().map(|column| column.number).eq(self.attribute_count + 1..=later.attribute_count);
+        let is_truncated = !self.is_partitioned && truncation == Some(later.last_transaction_id);
+        (self.oid, &self.row_filter, &self.memberships, self.key_index)
+            == (later.oid, &later.row_filter, &later.memberships, later.key_index)
+            && (self.files == later.files || is_truncated)
+            && self.columns.iter().zip(kept_columns).all(is_same_column)
+            && (added_columns.is_empty() || are_added_values_known)
+    }
+
+    /// Returns the DDL that gives `item` the columns of this table, or fails if that would break its readers.
+    pub fn plan_alterations(&self, item: &Item) -> SourceResult<Vec<CatalogOp>> {
+        let report = |change: String| {
+            let remedy = "Undo that upstream and run ALTER SOURCE ... RESUME, or drop the table here and run ALTER SOURCE ... ADD TABLES.";
+            SourceError::new_fatal(
+                format!("the upstream table {} has an incompatible schema: {change}", self.name),
+                remedy,
+            )
+        };
+        let TableLayout { columns, key_columns } = self.build_layout()?;
+        let original = item.as_table().expect("a source has only tables");
+        let own_key = original.key_columns.iter();
+        // Without a key, the table can follow any upstream table that logs whole rows.
+        if original.hidden_key.is_none()
+            && !own_key
+                .map(|index| &original.columns[*index].name)
+                .eq(key_columns.iter().map(|index| &columns[*index].name))
+        {
+            return Err(report("its primary key or replica identity has changed".into()));
+        }
+        let mut table = original.clone();
+        for (index, Column { name, scalar_type: old_type, .. }) in item.list_visible_columns() {
+            let column = columns.iter().find(|column| column.name == *name);
+            let new_type =
+                column.ok_or_else(|| report(format!("column \"{name}\" was dropped or renamed")))?.scalar_type;
+            let new_type = match (*old_type, new_type) {
+                // The rows of earlier times keep their scale.
+                (old @ ScalarType::Numeric(_), new @ ScalarType::Numeric(_))
+                    if !tidemark_sql::is_widening(old, new) =>
+                {
+                    ScalarType::Numeric(None)
+                }
+                _ => new_type,
+            };
+            if !tidemark_sql::is_widening(*old_type, new_type) {
+                return Err(report(format!("column \"{name}\" has changed from {old_type} to {new_type}")));
+            }
+            table.columns[index].scalar_type = new_type;
+        }
+        let mut operations =
+            Vec::from_iter((table != *original).then(|| CatalogOp::AlterTable { id: item.id, table: table.into() }));
+        for (column, description) in columns.into_iter().zip(&self.columns) {
+            if item.list_visible_columns().all(|(_, own)| own.name != column.name) {
+                let arena = Arena::new();
+                let parse_value = |text| parse_text(text, column.scalar_type, TimeZone::UTC, &arena);
+                let value = description.missing_value.as_deref().map_or(Ok(Datum::Null), parse_value);
+                let existing_value = Row::pack([value.map_err(|error| report(error.message.clone()))?]);
+                operations.push(CatalogOp::AddColumn { table: item.id, column, default: None, existing_value });
+            }
+        }
+        Ok(operations)
+    }
+}

@@ -1,0 +1,146 @@
+//! Reads tables through several connections, all as of the position at which a new slot starts.
+
+use std::sync::Arc;
+
+use fallible_iterator::FallibleIterator;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+use tidemark_catalog::{Credentials, Item, QualifiedName};
+use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tidemark_runtime::pool::{self, Priority, TaskControl};
+
+use super::client::{Client, build_connection_error};
+use super::messages::{Lsn, Value};
+use super::rows::RowConverter;
+use super::schema::TableDescription;
+use crate::changes::Changes;
+use crate::error::SourceResult;
+
+const MAX_CONNECTION_COUNT: usize = 4;
+/// One query reads this many pages, by default 8 MiB.
+const PAGES_PER_RANGE: usize = 1024;
+
+/// A transaction that sees exactly the commits before `position`.
+pub struct Snapshot {
+    pub client: Client,
+    pub position: Lsn,
+    /// The statements with which another connection joins it.
+    import_sql: String,
+    /// The snapshot can be imported until this connection ends or runs another command.
+    _exporter: Client,
+}
+
+/// A query for a part of a table.
+struct Range {
+    sql: String,
+    converter: RowConverter,
+}
+
+fn format_table(table: &TableDescription) -> String {
+    let QualifiedName { schema, item } = &table.name;
+    // The children of an ordinary table are published as tables of their own.
+    format!(
+        "{}{}.{}",
+        if table.is_partitioned { "" } else { "ONLY " },
+        escape_identifier(schema),
+        escape_identifier(item)
+    )
+}
+
+impl Snapshot {
+    /// Creates `slot` through `exporter`, which waits for the upstream's open writers. A temporary slot ends with the snapshot.
+    pub async fn create_slot(
+        credentials: &Credentials,
+        mut exporter: Client,
+        slot: &str,
+        is_temporary: bool,
+    ) -> SqlResult<Self> {
+        let lifetime = if is_temporary { "TEMPORARY" } else { "" };
+        let command = format!("CREATE_REPLICATION_SLOT {slot} {lifetime} LOGICAL pgoutput (SNAPSHOT 'export')");
+        let [_, position, name] = exporter.query_row(&command).await?;
+        let import_sql = format!(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {}",
+            escape_literal(&name)
+        );
+        let mut client = Client::connect(credentials).await?;
+        client.query_rows(&import_sql).await?;
+        Ok(Self { client, position: Lsn::parse_text(&position)?, import_sql, _exporter: exporter })
+    }
+
+    /// Returns the changes that replace the rows of each item with those of its upstream table, as described in this snapshot.
+    pub async fn read_tables(
+        mut self,
+        credentials: &Credentials,
+        tables: &[(Arc<Item>, TableDescription)],
+    ) -> SourceResult<Changes> {
+        let (mut changes, mut ranges) = (Changes::default(), Vec::new());
+        for (item, table) in tables {
+            changes.clear_table(item)?;
+            let page_count = self.lock_table(table).await?;
+            ranges.extend(split_table(item, table, page_count)?);
+        }
+        let connection_count = MAX_CONNECTION_COUNT.min(ranges.len());
+        let ranges = Arc::new(Mutex::new(ranges));
+        let workers = (0..connection_count).map(|_| {
+            let work = read_ranges(credentials.clone(), self.import_sql.clone(), ranges.clone());
+            pool::spawn_task(TaskControl::new(Priority::Background), work)
+        });
+        for rows in try_join_all(workers).await? {
+            changes.append_changes(rows)?;
+        }
+        Ok(changes)
+    }
+
+    /// Keeps DDL away from `table`, and returns the page count of its largest file. Rewrites and changes of partitions ignore
+    /// snapshots, so this fails if one has happened since the slot was created.
+    async fn lock_table(&mut self, table: &TableDescription) -> SqlResult<usize> {
+        let (name, oid) = (format_table(table), table.oid);
+        let sql = format!(
+            "SELECT FROM {name} LIMIT 0;
+             SELECT relid::oid, pg_relation_filenode(relid), pg_relation_size(relid) / current_setting('block_size')::int
+             FROM (SELECT relid FROM pg_partition_tree({oid}) UNION SELECT {oid}::regclass) AS members
+             WHERE pg_relation_filenode(relid) IS NOT NULL ORDER BY 1"
+        );
+        let rows = self.client.query_rows(&sql).await?;
+        let expected = table.files.iter().map(|(oid, file)| vec![oid.to_string(), file.to_string()]);
+        if !rows.iter().map(|row| &row[..2]).eq(expected) {
+            let message = format!("the upstream table {} was rewritten at the start of its snapshot", table.name);
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message));
+        }
+        Ok(rows.iter().filter_map(|row| row[2].parse().ok()).max().unwrap_or(0))
+    }
+}
+
+fn split_table(item: &Arc<Item>, table: &TableDescription, page_count: usize) -> SqlResult<Vec<Range>> {
+    let names = Vec::from_iter(table.columns.iter().map(|column| column.name.as_str()));
+    let columns = Vec::from_iter(names.iter().copied().map(escape_identifier)).join(", ");
+    let (name, filter) = (format_table(table), table.row_filter.as_deref().unwrap_or("true"));
+    let build_range = |start: usize| {
+        let end = start + PAGES_PER_RANGE;
+        let sql =
+            format!("SELECT {columns} FROM {name} WHERE ({filter}) AND ctid >= '({start},0)' AND ctid < '({end},0)'");
+        let converter =
+            RowConverter::new(item, &names).ok_or_else(|| SqlError::internal("a table lacks a published column"))?;
+        Ok(Range { sql, converter })
+    };
+    (0..page_count).step_by(PAGES_PER_RANGE).map(build_range).collect()
+}
+
+async fn read_ranges(
+    credentials: Credentials,
+    import_sql: String,
+    ranges: Arc<Mutex<Vec<Range>>>,
+) -> SourceResult<Changes> {
+    let (mut client, mut changes) = (Client::connect(&credentials).await?, Changes::default());
+    client.query_rows(&import_sql).await?;
+    loop {
+        let Some(Range { sql, mut converter }) = ranges.lock().pop() else { return Ok(changes) };
+        client.send_query(&sql).await?;
+        while let Some(row) = client.receiver.receive_row().await? {
+            let values =
+                row.ranges().map(|range| Ok(range.map_or(Value::Null, |range| Value::Text(&row.buffer()[range]))));
+            converter.insert_row(&values.collect::<Vec<_>>().map_err(build_connection_error)?, &mut changes)?;
+        }
+    }
+}
