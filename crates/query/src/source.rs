@@ -72,6 +72,11 @@ pub type RebuildPeeks<'a> = &'a (dyn Fn() -> Option<Vec<KeyedPeek>> + Sync);
 
 /// The stored rows of tables and materialized views.
 pub trait ReadSource: Sync {
+    /// Returns this source if it can scan in pages.
+    fn as_cluster(&self) -> Option<&crate::ClusterSource> {
+        None
+    }
+
     /// Answers all `peeks` at the timestamp of `context`, in order. Dropping the future cancels them.
     ///
     /// An answer may ignore the limit of its peek.

@@ -35,13 +35,19 @@ async fn copy_scans(client: &Client, ids: impl Iterator<Item = i32>) -> Result<u
 }
 
 #[tokio::test]
-async fn a_copy_may_exceed_the_memory_of_its_frontend() {
+async fn a_copy_an_insert_and_a_delete_may_exceed_the_memory_of_their_frontend() {
     let flags =
         ["--ingest-workers=1", "--set=frontend.write-buffer-bytes=1000000", "--set=frontend.max-memory-bytes=16000000"];
     let (_cluster, client) = start_cluster(&flags).await;
     let lines = (1..=20_000).map(|id| format!("{id}\t{}", "n".repeat(2000)));
     assert_eq!(copy_lines(&client, "COPY scans FROM STDIN", lines).await, Ok(20_000));
     assert_eq!(query_rows(&client, "TABLE totals").await, ["20000|200010000"]);
+    let repeating_insert = "INSERT INTO scans SELECT -1 - id % 19999, note FROM scans";
+    assert_eq!(crate::common::query_error(&client, repeating_insert).await.0, "23505");
+    query_rows(&client, "INSERT INTO scans SELECT -id, note FROM scans").await;
+    assert_eq!(query_rows(&client, "TABLE totals").await, ["40000|0"]);
+    query_rows(&client, "DELETE FROM scans WHERE id <> 7").await;
+    assert_eq!(query_rows(&client, "TABLE totals").await, ["1|7"]);
 }
 
 #[tokio::test]

@@ -70,6 +70,7 @@ fn trace_stored_types() -> serde_reflection::Result<Registry> {
         catalog::StagingOp,
         catalog::CatalogOp
     );
+    trace_types!(catalog::SslMode, catalog::Upstream, catalog::SourceOp, catalog::CatalogOp);
     trace_types!(metadata::Role, metadata::NodeStatus, metadata::LayoutChange, metadata::MetadataChange);
     trace_types!(Command, State);
     // Private enums cannot be listed, so the schema has only their first variant.

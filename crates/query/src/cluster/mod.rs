@@ -257,6 +257,10 @@ impl ClusterSource {
 }
 
 impl ReadSource for ClusterSource {
+    fn as_cluster(&self) -> Option<&Self> {
+        Some(self)
+    }
+
     async fn peek_all(
         &self,
         context: &StatementContext<'_>,

@@ -14,6 +14,7 @@ mod duplicate_keys;
 mod mutation;
 mod own_index;
 mod read_set;
+mod streamed_mutation;
 mod streamed_reads;
 mod table_writer;
 

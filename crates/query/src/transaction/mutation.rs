@@ -22,8 +22,10 @@ use tidemark_store::Selection;
 
 use super::Transaction;
 use super::clock_reads::RowComparisons;
+use super::copy::BulkInsert;
+use super::streamed_mutation::SelectedRows;
 use super::table_writer::{TableWriter, generate_hidden_key, get_table};
-use crate::executor::MAX_KEYS_PER_PEEK;
+use crate::executor::{MAX_KEYS_PER_PEEK, QueryStream};
 use crate::hidden_rows::ReadScope;
 use crate::{PreparedQuery, ReadSource, StatementContext};
 
@@ -115,6 +117,11 @@ impl PreparedMutation {
             && self.query.get_system_relations().is_empty()
     }
 
+    /// Returns whether the statement can write the rows of its query a batch at a time.
+    pub(super) fn accepts_batches(&self) -> bool {
+        self.returning.is_empty() && matches!(self.kind, MutationKind::Insert(OnConflict::Fail) | MutationKind::Delete)
+    }
+
     /// Returns the table that the statement writes.
     pub fn get_table(&self) -> &Arc<Item> {
         &self.table
@@ -157,7 +164,8 @@ struct MutationWriter<'a> {
 }
 
 impl Transaction {
-    /// Executes `mutation` and buffers its writes. On an error, or if the future is dropped, it has no effect.
+    /// Executes `mutation` and buffers its writes. On an error, or if the future is dropped, it has no effect,
+    /// unless it was too large for memory. The caller must then roll it back.
     pub async fn execute_mutation(
         &mut self,
         mutation: &PreparedMutation,
@@ -165,7 +173,7 @@ impl Transaction {
         source: &impl ReadSource,
     ) -> SqlResult<MutationResult> {
         self.check_writable(mutation.get_command())?;
-        let rows = self.execute_query(&mutation.query, context, source).await?;
+        let rows = self.select_rows(mutation, context, source).await?;
         self.resolve_clock_reads(context, source).await?;
         let item = &*mutation.table;
         if mutation.returns_all_columns {
@@ -173,6 +181,50 @@ impl Transaction {
         }
         // The statement may write no row, and `ROLLBACK TO` may discard its writes.
         self.reads.lock().target_tables.insert(item.id);
+        match rows {
+            SelectedRows::Whole(rows) => self.write_rows(mutation, rows, context, source).await,
+            SelectedRows::Streamed(mut stream) => {
+                Box::pin(self.write_stream(mutation, &mut stream, context, source)).await
+            }
+        }
+    }
+
+    async fn write_stream(
+        &mut self,
+        mutation: &PreparedMutation,
+        stream: &mut QueryStream,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<MutationResult> {
+        let (item, mut insert, mut row_count) = (&*mutation.table, BulkInsert::new(), 0);
+        while let Some(rows) = stream.produce_rows().await? {
+            row_count += rows.len() as u64;
+            if let MutationKind::Insert(_) = mutation.kind {
+                let rows = fill_hidden_keys(item, rows);
+                self.extend_bulk_insert(
+                    &mut insert,
+                    item,
+                    &Vec::from_iter(rows.iter().map(Deref::deref)),
+                    context,
+                    source,
+                )
+                .await?;
+            } else {
+                self.write_rows(mutation, rows, context, source).await?;
+            }
+        }
+        self.finish_bulk_insert(insert, item, context)?;
+        Ok(MutationResult { row_count, returning: Vec::new() })
+    }
+
+    async fn write_rows(
+        &mut self,
+        mutation: &PreparedMutation,
+        rows: Vec<Row>,
+        context: &StatementContext<'_>,
+        source: &impl ReadSource,
+    ) -> SqlResult<MutationResult> {
+        let item = &*mutation.table;
         match &mutation.kind {
             MutationKind::Insert(on_conflict) => {
                 let rows = fill_hidden_keys(item, rows);

@@ -170,5 +170,6 @@ async fn a_restored_source_uses_the_slot_of_the_original_only_on_request() {
     query_rows(&client, "ALTER SOURCE tms RESUME").await;
     (fixture.cluster, fixture.client) = (restored, client);
     fixture.check_change("", "TABLE docks").await;
-    assert_eq!((fixture.count_table_snapshots().await, fixture.upstream.query_rows(LIST_SLOTS).await), (0.0, slots));
+    // The only snapshot is that of the REFRESH above.
+    assert_eq!((fixture.count_table_snapshots().await, fixture.upstream.query_rows(LIST_SLOTS).await), (1.0, slots));
 }
