@@ -73,7 +73,9 @@ fn can_grow_catalog(operation: &CatalogOp) -> bool {
         CatalogOp::AlterRole { options, .. } => {
             matches!(options.setting, Some((_, Some(_)))) || count_message_bytes(options) > MAX_USUAL_VERIFIER_BYTES
         }
-        CatalogOp::Source(operation) => matches!(**operation, crate::SourceOp::SetSecret { .. } | crate::SourceOp::SetConnection { .. }),
+        CatalogOp::Source(operation) => {
+            matches!(**operation, crate::SourceOp::SetSecret { .. } | crate::SourceOp::SetConnection { .. })
+        }
         _ => operation.get_id_kind().is_some(),
     }
 }

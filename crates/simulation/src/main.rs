@@ -62,7 +62,7 @@ fn run_single_seed(SeedOptions { seed, planted_bug, inactive, json }: SeedOption
         // SAFETY: the process has no other thread yet.
         unsafe { std::env::set_var("TIDEMARK_PLANTED_BUG", bug.name) };
     }
-    let outcome = run::run_seed(seed, planted_bug.map(PlantedBug::build_schedule))?;
+    let outcome = run::run_seed(seed, planted_bug)?;
     if json {
         println!("{}", serde_json::to_string(&outcome)?);
         return Ok(true);

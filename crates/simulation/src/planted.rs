@@ -81,8 +81,8 @@ const WITNESS_BUGS: [PlantedBug; 4] = [
     PlantedBug { name: "frontend-recovers-register", faults: &[(RollbackWithPausedFrontend, CoordinatorLeader); 3] },
 ];
 
-/// Bugs of large transactions. They need the small write buffer of the later seeds.
-const STAGING_BUGS: [PlantedBug; 2] = [
+/// Bugs of large transactions. They need a small write buffer.
+pub const STAGING_BUGS: [PlantedBug; 2] = [
     PlantedBug { name: "chunk-applied-early", faults: &[(Kill, Ingest)] },
     PlantedBug { name: "unwatched-staged-keys", faults: &[(NoFault, Frontend); 3] },
 ];

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
+use tidemark_checker::harness::planted::PlantedBug;
 use tidemark_checker::harness::run_schedule;
-use tidemark_checker::harness::schedule::Step;
 use tidemark_checker::history::Promise;
 use tidemark_runtime::simulation;
 
@@ -71,8 +71,8 @@ async fn check_scenario(scenario: &Scenario) -> Outcome {
     Outcome { trace_hash: simulation::get_trace_hash(), ..outcome }
 }
 
-/// Runs the random scenario of `seed`, or else the default one with `schedule`.
-pub fn run_seed(seed: u64, schedule: Option<Vec<Step>>) -> anyhow::Result<Outcome> {
+/// Runs the random scenario of `seed`, or else the one that exposes `bug`.
+pub fn run_seed(seed: u64, bug: Option<PlantedBug>) -> anyhow::Result<Outcome> {
     logs::install_subscriber();
     // Even a panic that a session would contain is a bug.
     let report_panic = std::panic::take_hook();
@@ -83,7 +83,7 @@ pub fn run_seed(seed: u64, schedule: Option<Vec<Step>>) -> anyhow::Result<Outcom
     // A new thread has not yet taken any seed from the operating system.
     tidemark::run_with_large_stack(|| {
         entropy::set_seed(seed);
-        let scenario = schedule.map_or_else(|| Scenario::generate(seed), |steps| Scenario::for_schedule(seed, steps));
+        let scenario = bug.map_or_else(|| Scenario::generate(seed), |bug| Scenario::for_bug(seed, bug));
         tracing::info!("{scenario:?}");
         simulation::run_simulation(scenario.environment, check_scenario(&scenario))
     })

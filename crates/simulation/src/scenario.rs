@@ -80,7 +80,6 @@ impl Scenario {
         let has_serving_workers = schedule.iter().flatten().any(|fault| fault.target == Target::Serving);
         // The tables are too small for chunks of the default size.
         let chunked_roles: &[_] = if seed.is_multiple_of(2) { &["ingest", "compute"] } else { &[] };
-        let staging_flag = (seed > 4).then(|| ("frontend", "--write-buffer-bytes=32".into()));
         Self {
             environment: Config {
                 network_delay: build_stalls((0.3, 1)),
@@ -93,7 +92,6 @@ impl Scenario {
             node_flags: chunked_roles
                 .iter()
                 .map(|role| (*role, "--stream-chunk-bytes=16".into()))
-                .chain(staging_flag)
                 .chain(seed.is_multiple_of(2).then(|| ("frontend", "--max-buffered-result-bytes=1024".into())))
                 .collect(),
             exceeds_history_budget: false,
@@ -111,6 +109,15 @@ impl Scenario {
             },
             schedule,
         }
+    }
+
+    /// Returns the scenario that exposes `bug`.
+    pub fn for_bug(seed: u64, bug: tidemark_checker::harness::planted::PlantedBug) -> Self {
+        let mut scenario = Self::for_schedule(seed, bug.build_schedule());
+        if crate::planted::STAGING_BUGS.iter().any(|other| other.name == bug.name) {
+            scenario.node_flags.push(("frontend", "--write-buffer-bytes=32".into()));
+        }
+        scenario
     }
 
     fn for_regression(seed: u64, regression: &Regression) -> Self {
