@@ -86,7 +86,8 @@ The ratio to the row engine for cuts of 2,000, as the changes were added. Where 
 | One-shot joins and aggregates | Still a pipeline of rows | Batches. The pipeline stops at a `LIMIT` before a later row can fail, and most statements have fewer than the 20 rows from which columns win |
 
 A huge page costs 5 ms here, of which 3.9 are the host's faults while the kernel clears it, and 1.4 the rest. That is 2.6 CPU-seconds per GB, which an idle view never regains.
-So promotion gets 5 % of the process's CPU time. Its effect on the tail latency of reads was not measured. C116's test asserted that the process has huge pages disabled, and now
+So promotion gets 5 % of the process's CPU time. The benchmark promotes everything between its phases. A real worker had promoted only 7 % of 150 MB after 24 s of TPC-H on a
+saturated machine, so a short run has the figures of small pages. The effect on the tail latency of reads was not measured. C116's test asserted that the process has huge pages disabled, and now
 asserts that none of its mappings is eligible for automatic ones.
 
 ## Wrong guesses

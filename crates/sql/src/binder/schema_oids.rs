@@ -1,11 +1,11 @@
 //! Recovers the object identifiers that the `regnamespace` literals of a materialized view had at its creation.
 //!
-//! Such a literal is no dependency, so its schema can be dropped and its name reused. Only the stored plan has the OID.
+//! Such a literal is no dependency, so its schema can be dropped or renamed, and its name reused. Only the stored plan
+//! has the OID.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_catalog::Catalog;
 use tidemark_expr::RelationExpr;
 use tidemark_repr::SqlResult;
 
@@ -23,7 +23,6 @@ const MAX_CANDIDATE_COUNT: usize = 1024;
 /// Returns the OIDs with which `bind_plan` reproduces the constants of `stored`, for the names in `current_oids`.
 /// Fails with 0A000 if the OIDs that fit best give different plans.
 pub(super) fn recover_schema_oids(
-    catalog: &Catalog,
     stored: &RelationExpr,
     current_oids: SchemaOids,
     bind_plan: impl Fn(&SchemaOids) -> SqlResult<RelationExpr>,
@@ -37,10 +36,8 @@ pub(super) fn recover_schema_oids(
         candidate
     };
     let mut candidates = vec![current_oids.clone()];
-    for (name, current_oid) in current_oids.borrow().iter() {
-        let is_in_use = |oid: &u32| catalog.list_schemas().any(|(_, schema)| schema.oid == *oid);
-        let oids = stored_oids.iter().copied().filter(|oid| *current_oid == UNUSED_OID || !is_in_use(oid));
-        let oids = Vec::from_iter(oids.chain([UNUSED_OID]));
+    let oids = Vec::from_iter(stored_oids.into_iter().chain([UNUSED_OID]));
+    for name in current_oids.borrow().keys() {
         if candidates.len() * oids.len() > MAX_CANDIDATE_COUNT {
             candidates.push(replace_oid(&current_oids, name, UNUSED_OID + 1));
             continue;

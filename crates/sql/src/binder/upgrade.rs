@@ -126,7 +126,7 @@ fn rebind_with_search_path(
     if current_oids.borrow().is_empty() || result.as_ref().is_ok_and(|(view, _)| view.plan == stored.plan) {
         return result;
     }
-    rebind(&recover_schema_oids(catalog, &stored.plan, current_oids, |oids| Ok(rebind(oids)?.0.plan))?)
+    rebind(&recover_schema_oids(&stored.plan, current_oids, |oids| Ok(rebind(oids)?.0.plan))?)
 }
 
 fn rebind_with_schema_oids(

@@ -154,6 +154,7 @@ fn an_upgrade_keeps_the_oid_of_a_schema_constant_or_refuses_the_view() {
         ("'gone'::regnamespace::oid", recreation, true),
         ("'gone'::regnamespace::oid a, 'kept'::regnamespace::oid b, 7 c", recreation, true),
         ("'gone'::regnamespace::oid a, 'kept'::regnamespace::oid b", "DROP SCHEMA gone; DROP SCHEMA kept", true),
+        ("'gone'::regnamespace::oid a, 'kept'::regnamespace::oid b", "ALTER SCHEMA gone SWAP WITH kept", true),
         ("'gone'::regnamespace::oid > 0", "DROP SCHEMA gone", true),
         ("'kept'::regnamespace::oid::int8 * 3", recreation, true),
         ("'gone'::regnamespace::oid::int8 * 3", recreation, false),
