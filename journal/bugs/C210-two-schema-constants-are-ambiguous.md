@@ -1,0 +1,8 @@
+# C210: two `regnamespace` constants are ambiguous when a view is planned again
+
+**Found by** reading the fix of [C190](C190-upgrade-resolves-schema-constant-again.md) against `ALTER SCHEMA ... SWAP`. The refusal itself was not run.
+
+**Cause.** The OIDs are recovered by counting the constants of the stored plan. With two names, both assignments have the same counts, and only an equal plan
+breaks the tie. The first fix preferred the present OIDs, which is a wrong answer after a swap of the two schemas, so the tie now gives 0A000.
+
+**State.** Open. New views should record the OIDs in their environment.
