@@ -96,6 +96,30 @@ impl Catalog {
         Ok(())
     }
 
+    /// Applies [`CatalogOp::SetComment`].
+    pub(crate) fn set_comment(
+        &mut self,
+        target: &GrantTarget,
+        column: Option<usize>,
+        comment: Option<String>,
+        timestamp: Timestamp,
+    ) -> SqlResult<()> {
+        match target {
+            // Tools repeat all comments at each run, which must not fill the history.
+            GrantTarget::Item(id) if self.require_item(*id)?.comments.get(&column) == comment.as_ref() => {}
+            GrantTarget::Item(id) => self.alter_item(*id, timestamp, |item| {
+                item.comments.remove(&column);
+                item.comments.extend(comment.map(|comment| (column, comment)));
+                Ok(())
+            })?,
+            GrantTarget::Schema(name) => {
+                let schema = Schema { comment, ..self.require_schema(name)?.clone() };
+                self.write_version(ObjectVersion::Schema(name.clone(), Some(Arc::new(schema))), timestamp);
+            }
+        }
+        Ok(())
+    }
+
     /// Applies [`CatalogOp::AlterTable`].
     pub(crate) fn alter_table(&mut self, id: CollectionId, table: &Table, timestamp: Timestamp) -> SqlResult<()> {
         self.check_no_added_column(id, table.columns.len())?;

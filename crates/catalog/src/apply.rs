@@ -290,6 +290,15 @@ pub enum CatalogOp {
     Staging(StagingOp),
     /// Changes a secret, a connection or a source.
     Source(Box<SourceOp>),
+    /// Sets or removes a comment.
+    SetComment {
+        /// The item or the schema.
+        target: GrantTarget,
+        /// The stored column of an item, if the comment is on one.
+        column: Option<usize>,
+        /// The text.
+        comment: Option<String>,
+    },
 }
 
 /// The object of a privilege.
@@ -391,6 +400,7 @@ impl Catalog {
                 created_at: timestamp,
                 retention_start: 0,
                 renamed_at: 0,
+                comments: BTreeMap::new(),
                 revision: Revision::default(),
                 owner: owner.clone(),
                 grants: self.collect_item_grants(owner, &name.schema, kind)?,
@@ -422,6 +432,9 @@ impl Catalog {
             CatalogOp::RenameSchema { name, new_name } => self.rename_schema(name, new_name, timestamp)?,
             CatalogOp::SwapSchemas(first, second) => self.swap_schemas(first, second, timestamp)?,
             CatalogOp::SetOwner { target, owner } => self.set_owner(target, owner, timestamp)?,
+            CatalogOp::SetComment { target, column, comment } => {
+                self.set_comment(target, *column, comment.clone(), timestamp)?
+            }
             CatalogOp::AlterTable { id, table } => self.alter_table(*id, table, timestamp)?,
             CatalogOp::RebindView { id, view } => {
                 self.modify_item(*id)?.kind = ItemKind::MaterializedView((**view).clone());
@@ -629,7 +642,8 @@ impl Catalog {
         self.check_unused_schema_name(name)?;
         self.require_role(owner)?;
         let grants = self.collect_default_grants(owner, &[DefaultScope::Schemas]);
-        let schema = Schema { oid: self.allocate_oid(), owner: owner.to_owned(), grants, items: OrdMap::new() };
+        let schema =
+            Schema { comment: None, oid: self.allocate_oid(), owner: owner.to_owned(), grants, items: OrdMap::new() };
         self.write_version(ObjectVersion::Schema(name.to_owned(), Some(Arc::new(schema))), timestamp);
         Ok(())
     }

@@ -65,7 +65,9 @@ impl CatalogCapacity {
 fn can_grow_catalog(operation: &CatalogOp) -> bool {
     match operation {
         CatalogOp::AddColumn { .. } | CatalogOp::CreateWithId { .. } | CatalogOp::Restore { .. } => true,
-        CatalogOp::AlterTable { .. } | CatalogOp::ReplaceDefinition { .. } => true,
+        CatalogOp::AlterTable { .. }
+        | CatalogOp::SetComment { comment: Some(_), .. }
+        | CatalogOp::ReplaceDefinition { .. } => true,
         CatalogOp::Staging(operation) => matches!(operation, crate::StagingOp::Start { .. }),
         CatalogOp::SetPrivileges { is_granted, .. }
         | CatalogOp::SetMembership { is_granted, .. }

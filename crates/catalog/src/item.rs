@@ -56,6 +56,9 @@ pub struct Item {
     pub grants: Grants,
     /// The statement that created the item. That of an altered table creates it in its current state.
     pub create_sql: String,
+    /// The comment on each stored column that has one, and under `None` that on the item.
+    #[serde(default)]
+    pub comments: BTreeMap<Option<usize>, String>,
     /// The items that the definition names directly.
     pub dependencies: BTreeSet<CollectionId>,
     /// The definition.
@@ -373,6 +376,9 @@ pub struct Schema {
     pub owner: String,
     /// The privileges of other roles.
     pub grants: Grants,
+    /// The text of `COMMENT ON SCHEMA`.
+    #[serde(default)]
+    pub comment: Option<String>,
     /// The items by name.
     pub items: imbl::OrdMap<String, CollectionId>,
 }

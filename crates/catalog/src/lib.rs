@@ -138,6 +138,7 @@ impl Default for Catalog {
     fn default() -> Self {
         let schema = Schema {
             oid: 2200,
+            comment: None,
             owner: DEFAULT_ROLE.to_owned(),
             grants: Grants::from([(PUBLIC_ROLE.to_owned(), BTreeSet::from([Privilege::Usage]))]),
             items: OrdMap::new(),

@@ -190,7 +190,7 @@ impl Cast {
             _ if to.get_category() == 'N' && from.get_category() != 'D' || to == ScalarType::Bool => {
                 self.convert_number(datum, arena)?
             }
-            _ => self.convert_time(datum)?,
+            _ => Self { to: to.without_modifier(), ..*self }.convert_time(datum)?,
         };
         apply_modifier(converted, to, self.truncates, arena)
     }

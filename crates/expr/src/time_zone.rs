@@ -42,7 +42,7 @@ const ZONE_INDEPENDENT_DECLARATIONS: &[&str] = &[
 
 /// Returns whether `scalar_type` is `timestamptz` or its array. Only conversions of such values use a zone.
 pub(crate) fn is_instant_type(scalar_type: ScalarType) -> bool {
-    scalar_type.get_element_type().unwrap_or(scalar_type) == ScalarType::TimestampTz
+    scalar_type.get_element_type().unwrap_or(scalar_type).without_modifier() == ScalarType::TimestampTz
 }
 
 fn may_contain_instant(scalar_type: ScalarType, has_instant_field: bool) -> bool {
@@ -78,7 +78,7 @@ impl Function {
         match self {
             Self::Any(operator) | Self::All(operator) => operator.uses_time_zone(arguments, has_instant_field),
             Self::Cast(cast) => {
-                let types = [cast.from, cast.to];
+                let types = [cast.from, cast.to].map(ScalarType::without_modifier);
                 types.iter().any(|scalar_type| may_contain_instant(*scalar_type, has_instant_field))
                     && !types
                         .iter()

@@ -136,6 +136,12 @@ impl<'a> Reader<'a> {
             },
             Type::Timestamp => Datum::Timestamp(self.read_timestamp()?),
             Type::TimestampTz => Datum::TimestampTz(self.read_timestamp()?),
+            Type::RoundedTimestamp(_) => {
+                apply_modifier(Datum::Timestamp(self.read_timestamp()?), scalar_type, false, arena)?
+            }
+            Type::RoundedTimestampTz(_) => {
+                apply_modifier(Datum::TimestampTz(self.read_timestamp()?), scalar_type, false, arena)?
+            }
             Type::Interval => self.read_interval()?.into(),
             Type::QualifiedInterval(qualifier) => qualifier.restrict_interval(self.read_interval()?)?.into(),
             Type::Uuid => Datum::Uuid(self.read()?),

@@ -76,6 +76,10 @@ pub enum ScalarType {
     Array(ElementType),
     /// `interval` with a modifier, as in `interval day`. Stored catalogs have `Interval` as a variant without one.
     QualifiedInterval(IntervalQualifier),
+    /// `timestamp(p)`, with 0 to 5 fractional digits.
+    RoundedTimestamp(u8),
+    /// `timestamp(p) with time zone`, with 0 to 5 fractional digits.
+    RoundedTimestampTz(u8),
 }
 
 /// The element type of an array, identified by its OID. It has no modifier.
@@ -241,17 +245,23 @@ impl ScalarType {
             }
             Self::Varchar(Some(length)) | Self::Char(Some(length)) => (length as i32).saturating_add(MODIFIER_OFFSET),
             Self::QualifiedInterval(qualifier) => qualifier.to_modifier(),
+            Self::RoundedTimestamp(precision) | Self::RoundedTimestampTz(precision) => precision.into(),
             _ => -1,
         }
     }
 
     /// Returns this type with the given `pg_attribute.atttypmod`.
     pub fn with_modifier(self, modifier: i32) -> Self {
+        let precision = u8::try_from(modifier).ok().filter(|precision| *precision < 6);
         let bits = u32::try_from(modifier.saturating_sub(MODIFIER_OFFSET)).ok();
         match self {
             Self::Numeric(_) => Self::Numeric(bits.map(|bits| ((bits >> 16) as u16, bits as u8))),
             Self::Varchar(_) => Self::Varchar(bits),
             Self::Char(_) => Self::Char(bits),
+            Self::Timestamp | Self::RoundedTimestamp(_) => precision.map_or(Self::Timestamp, Self::RoundedTimestamp),
+            Self::TimestampTz | Self::RoundedTimestampTz(_) => {
+                precision.map_or(Self::TimestampTz, Self::RoundedTimestampTz)
+            }
             Self::Interval | Self::QualifiedInterval(_) => {
                 IntervalQualifier::from_modifier(modifier).map_or(Self::Interval, Self::QualifiedInterval)
             }
@@ -332,6 +342,9 @@ impl ScalarType {
 /// Formats the type as PostgreSQL's `format_type` does.
 impl fmt::Display for ScalarType {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Self::RoundedTimestamp(precision) | Self::RoundedTimestampTz(precision) = self {
+            return formatter.write_str(&self.get_descriptor().sql_name.replacen(' ', &format!("({precision}) "), 1));
+        }
         formatter.write_str(self.get_descriptor().sql_name)?;
         match self {
             Self::Numeric(Some((precision, scale))) => write!(formatter, "({precision},{scale})"),

@@ -107,6 +107,7 @@ pub fn list_bugs() -> impl Iterator<Item = PlantedBug> {
         .into_iter()
         .chain(DISABLED_FIXES.iter().copied())
         .chain(STREAM_BUGS)
+        .chain(REPLACEMENT_BUGS)
         .chain(FRONTEND_BUGS)
         .chain(WITNESS_BUGS)
         .chain(STAGING_BUGS)

@@ -314,8 +314,11 @@ pub struct DdlPlan {
     pub steps: Vec<DdlStep>,
 }
 
-/// A part of DDL that reads or writes rows.
-#[derive(Clone, Debug)]
+/// The [tag](DdlPlan::tag) of `LOCK TABLE`, which only checks privileges, and so runs in a read-only transaction too.
+pub const LOCK_TAG: &str = "LOCK TABLE";
+
+/// A part of DDL that the session runs as a statement of its own.
+#[derive(Clone, Debug, PartialEq)]
 pub enum DdlStep {
     /// Fails with the error if the query, which selects the rows of the table that violate a new constraint, has a row.
     Validate(tidemark_repr::CollectionId, String, tidemark_repr::SqlError),
@@ -323,6 +326,10 @@ pub enum DdlStep {
     WaitForView(tidemark_repr::CollectionId),
     /// Runs an `INSERT`.
     Insert(String),
+    /// Runs further DDL.
+    Ddl(String),
+    /// Drops this table once the materialized views that the transaction replaces have stopped reading it.
+    DropAfterCommit(tidemark_repr::CollectionId),
 }
 
 /// A statement that concerns only the session. Setting names are lower case.

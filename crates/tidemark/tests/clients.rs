@@ -199,3 +199,38 @@ async fn alerting_job_records_each_alert_once_across_restarts() {
     wait_until_rows(&client, "SELECT max(shipment_id) FROM alerts", &["999"]).await;
     assert_eq!(query_rows(&client, "SELECT count(*), count(DISTINCT shipment_id) FROM alerts").await, ["800|800"]);
 }
+
+#[test]
+#[ignore = "needs tests/clients/run"]
+fn alembic_migrates_a_table_under_a_view() {
+    run_client(&mut Command::new("python3"), "alembic_client.py");
+}
+
+#[test]
+#[ignore = "needs tests/clients/run"]
+fn dbt_builds_a_project_and_replaces_views_in_place() {
+    run_client(&mut Command::new("python3"), "dbt_client.py");
+}
+
+#[test]
+#[ignore = "needs tests/clients/run"]
+fn the_output_of_pg_dump_loads_into_postgres_and_tidemark() {
+    let (source, target) = (TestCluster::start_small(), TestCluster::start_small());
+    let postgres = tidemark_conformance::ScratchPostgres::start().unwrap();
+    let run_script = |url: &str, arguments: &[&str]| {
+        run_command(Command::new("psql").args([url, "-XAtq", "-v", "ON_ERROR_STOP=1"]).args(arguments))
+    };
+    let [schema, queries] = ["dump_schema.sql", "dump_queries.sql"]
+        .map(|name| get_repository_path("tests/clients").join(name).display().to_string());
+    let dump = source.get_directory().join("dump.sql").display().to_string();
+    let load_and_query = |url: &str, path: &str| {
+        run_script(url, &["-c", "CREATE ROLE clerk", "-f", path]);
+        run_script(url, &["-f", &queries])
+    };
+    let expected = load_and_query(&source.get_url(0), &schema);
+    assert!(expected.contains("north|30"), "{expected}");
+    run_command(Command::new("pg_dump").args([&source.get_url(0), "-f", &dump]));
+    for url in [postgres.get_url(), target.get_url(0)] {
+        assert_eq!(load_and_query(&url, &dump), expected, "{url}");
+    }
+}

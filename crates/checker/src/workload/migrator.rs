@@ -62,6 +62,9 @@ impl MigrationSeries {
         let column = format!("column_{number}");
         let input = relations.iter().filter(|(_, relation)| !relation.is_view).choose(random);
         let input = input.map(|(name, table)| (self.format_name(*name), table.clone()));
+        if let Some(statement) = self.generate_alteration(relations, name, &column, random) {
+            return statement;
+        }
         match (relations.get_mut(&name), input, random.random_range(0..4)) {
             (None | Some(Relation { is_view: true, .. }), Some((input_name, mut view)), 0..3) => {
                 view.columns.push((column.clone(), number));
@@ -90,6 +93,44 @@ impl MigrationSeries {
                 format!("DROP TABLE {target} CASCADE")
             }
         }
+    }
+
+    /// Sometimes renames the relation `name`, its schema or its last column, or drops that column.
+    fn generate_alteration(
+        &self,
+        relations: &mut BTreeMap<Name, Relation>,
+        name: Name,
+        column: &str,
+        random: &mut StdRng,
+    ) -> Option<String> {
+        let (target, relation) = (self.format_name(name), relations.get(&name)?);
+        let has_views = relations.values().any(|other| other.is_view && other.table_number == relation.table_number);
+        let (new_name, action) = match random.random_range(0..10) {
+            0 => ((name.0, *RELATION_NAMES.iter().find(|other| **other != name.1)?), "RENAME TO"),
+            1 => ((1 - name.0, name.1), "SET SCHEMA"),
+            2 => {
+                *relations = std::mem::take(relations)
+                    .into_iter()
+                    .map(|((index, name), relation)| ((1 - index, name), relation))
+                    .collect();
+                return Some(format!("ALTER SCHEMA {}", self.schemas.join(" SWAP WITH ")));
+            }
+            3 => {
+                let old_column =
+                    std::mem::replace(&mut relations.get_mut(&name)?.columns.last_mut()?.0, column.to_owned());
+                return Some(format!("ALTER TABLE {target} RENAME {old_column} TO {column}"));
+            }
+            4 if !has_views => {
+                return Some(format!("ALTER TABLE {target} DROP {}", relations.get_mut(&name)?.columns.pop()?.0));
+            }
+            _ => return None,
+        };
+        let relation = if relations.contains_key(&new_name) { None } else { relations.remove(&name) }?;
+        relations.insert(new_name, relation);
+        Some(format!(
+            "ALTER TABLE {target} {action} {}",
+            if new_name.0 == name.0 { new_name.1 } else { &self.schemas[new_name.0] }
+        ))
     }
 
     /// Commits one or two random statements, and writes the index of the new state to every table.

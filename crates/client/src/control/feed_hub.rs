@@ -174,6 +174,7 @@ mod tests {
             id_offset: 0,
             inherited_ordinal: None,
             renamed_at: 0,
+            comments: Default::default(),
             revision: Default::default(),
             name: QualifiedName { schema: "public".into(), item: index.to_string() },
             created_at: 0,

@@ -29,7 +29,8 @@ impl<'a> DateOrder<'a> {
     /// Returns the `text` of `column` with the month before the day, in each element if it is an array.
     pub fn normalize<'b>(&mut self, text: &'b str, column: &'a Column, line_number: u64) -> SqlResult<Cow<'b, str>> {
         let value_type = column.scalar_type.get_element_type().unwrap_or(column.scalar_type);
-        let is_date = matches!(value_type, ScalarType::Date | ScalarType::Timestamp | ScalarType::TimestampTz);
+        let is_date =
+            matches!(value_type.without_modifier(), ScalarType::Date | ScalarType::Timestamp | ScalarType::TimestampTz);
         if !is_date {
             return Ok(text.into());
         }

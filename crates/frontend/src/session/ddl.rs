@@ -10,7 +10,7 @@ use tidemark_client::ControlClient;
 use tidemark_protocol::write::CommitRequest;
 use tidemark_query::WaitReport;
 use tidemark_repr::{Row, SqlError, SqlResult, SqlState};
-use tidemark_sql::plan::DdlStep;
+use tidemark_sql::plan::{DdlStep, LOCK_TAG};
 use tokio::time::Instant;
 
 use super::Session;
@@ -28,6 +28,12 @@ use crate::protocol::Severity;
 impl Session {
     /// Runs DDL, and commits the transaction if it is implicit and ends here.
     pub(super) async fn execute_ddl(&mut self, prepared: &Prepared, position: Position) -> SqlResult<()> {
+        if get_ddl_plan(&prepared.compiled.action)?.tag == LOCK_TAG {
+            let snapshot = self.ensure_snapshot().await?;
+            return self
+                .resolve_plan(prepared, &snapshot.catalog)
+                .map(|_| self.connection.output.write_completion(LOCK_TAG));
+        }
         self.check_writable(get_ddl_plan(&prepared.compiled.action)?.tag)?;
         let is_last = self.transaction.block == Block::Implicit && self.wait_and_test_last_statement(position).await?;
         let (is_autocommit, retry_deadline) = (is_last && self.transaction.is_fresh(), Instant::now() + MAX_RETRY_TIME);
@@ -48,7 +54,8 @@ impl Session {
         }
     }
 
-    async fn run_ddl_attempt(&mut self, prepared: &Prepared, is_last: bool) -> SqlResult<()> {
+    /// Adds the operations of `prepared` to the transaction, and returns its plan.
+    async fn append_ddl(&mut self, prepared: &Prepared, is_last: bool) -> SqlResult<Arc<crate::statement::Compiled>> {
         let snapshot = self.ensure_snapshot().await?;
         let compiled = self.resolve_plan(prepared, &snapshot.catalog)?;
         let plan = get_ddl_plan(&compiled.action)?;
@@ -57,12 +64,22 @@ impl Session {
         let ddl = self.transaction.pending_ddl.clone().unwrap_or_else(|| PendingDdl::new(snapshot.catalog.clone()));
         let ddl = self
             .connection
-            .wait_for(ddl.append_statement(source.clone(), plan, is_last, &self.frontend.node.control))
+            .wait_for(ddl.append_statement(
+                source.clone(),
+                plan,
+                is_last && plan.steps.is_empty(),
+                &self.frontend.node.control,
+            ))
             .await?
             .inspect_err(|error| {
                 self.record_failed_statement(&source.parsed, &snapshot.catalog, &source.context, &[], error)
             })?;
-        self.switch_catalog(&snapshot, ddl).await?;
+        self.switch_catalog(&snapshot, ddl).await.map(|()| compiled)
+    }
+
+    async fn run_ddl_attempt(&mut self, prepared: &Prepared, is_last: bool) -> SqlResult<()> {
+        let compiled = self.append_ddl(prepared, is_last).await?;
+        let plan = get_ddl_plan(&compiled.action)?;
         let mut row_count = None;
         for step in &plan.steps {
             row_count = Box::pin(self.run_ddl_step(step)).await?.filter(|_| plan.tag == "CREATE TABLE AS");
@@ -84,6 +101,13 @@ impl Session {
     async fn run_ddl_step(&mut self, step: &DdlStep) -> SqlResult<Option<u64>> {
         let StatementSnapshot { timestamp, catalog } = self.ensure_snapshot().await?;
         match step {
+            DdlStep::Ddl(text) => {
+                let prepared = self.prepare_step(text).await?;
+                self.append_ddl(&prepared, false).await?;
+            }
+            DdlStep::DropAfterCommit(table) => {
+                self.transaction.pending_ddl.iter_mut().for_each(|ddl| ddl.obsolete_tables.push(*table))
+            }
             DdlStep::Insert(text) => {
                 let prepared = self.prepare_step(text).await?;
                 return Ok(Some(self.buffer_write(&prepared, &Row::EMPTY, CopyData::default()).await?.row_count));
@@ -176,6 +200,16 @@ impl Session {
         request.dependencies.operations = operations;
         self.commit_request(request).await?;
         self.wait_until_serving(staging).await;
+        if !ddl.obsolete_tables.is_empty() {
+            let drop_tables = CatalogOp::DropItems { ids: ddl.obsolete_tables, if_exists: true, cascade: false };
+            if let Err(error) = self.frontend.node.control.execute_ddl(vec![drop_tables]).await {
+                self.send_notice(
+                    Severity::Notice,
+                    error.state,
+                    &format!("the table without the key remains: {}", error.message),
+                );
+            }
+        }
         Ok(())
     }
 

@@ -43,6 +43,7 @@ struct DdlStatement {
     source: DdlSource,
     /// What the binder returned, without passwords.
     bound_operations: Vec<CatalogOp>,
+    bound_steps: Vec<tidemark_sql::plan::DdlStep>,
     /// What the commit applies, with guards and reserved identifiers.
     operations: Vec<CatalogOp>,
 }
@@ -54,6 +55,8 @@ pub struct PendingDdl {
     pub catalog: Arc<Catalog>,
     /// The version of the catalog before the first statement.
     pub base_version: u64,
+    /// See [`DdlStep::DropAfterCommit`](tidemark_sql::plan::DdlStep::DropAfterCommit).
+    pub obsolete_tables: Vec<tidemark_repr::CollectionId>,
     statements: Vec<Arc<DdlStatement>>,
     /// Shared with the copies in savepoints, so that `ROLLBACK TO` loses no reservation.
     reserved_ids: Arc<Mutex<BTreeMap<IdKind, ReservedIds>>>,
@@ -61,7 +64,13 @@ pub struct PendingDdl {
 
 impl PendingDdl {
     pub fn new(catalog: Arc<Catalog>) -> Self {
-        Self { base_version: catalog.get_version(), catalog, statements: Vec::new(), reserved_ids: Arc::default() }
+        Self {
+            base_version: catalog.get_version(),
+            catalog,
+            obsolete_tables: Vec::new(),
+            statements: Vec::new(),
+            reserved_ids: Arc::default(),
+        }
     }
 
     /// Returns the operations that change the catalog.
@@ -118,7 +127,12 @@ impl PendingDdl {
             operations.push(operation);
         }
         self.catalog = Arc::new(catalog);
-        self.statements.push(Arc::new(DdlStatement { source, bound_operations: erase_passwords(plan), operations }));
+        self.statements.push(Arc::new(DdlStatement {
+            source,
+            bound_operations: erase_passwords(plan),
+            bound_steps: plan.steps.clone(),
+            operations,
+        }));
         Ok(self)
     }
 
@@ -157,7 +171,7 @@ impl PendingDdl {
         }
         for statement in &self.statements {
             let plan = statement.source.compile_plan(&catalog)?;
-            if erase_passwords(&plan) != statement.bound_operations {
+            if erase_passwords(&plan) != statement.bound_operations || plan.steps != statement.bound_steps {
                 return Err(build_concurrent_ddl_error(format_args!("an object that {} uses changed", plan.tag)));
             }
             let mut next_catalog = Arc::unwrap_or_clone(catalog);

@@ -13,7 +13,18 @@ use super::stream::Stream;
 fn has_one_representation(scalar_type: ScalarType) -> bool {
     use ScalarType::*;
     scalar_type.is_integer()
-        || matches!(scalar_type, Numeric(Some(_)) | Text | Varchar(_) | Date | Time | Timestamp | TimestampTz)
+        || matches!(
+            scalar_type,
+            Numeric(Some(_))
+                | Text
+                | Varchar(_)
+                | Date
+                | Time
+                | Timestamp
+                | TimestampTz
+                | ScalarType::RoundedTimestamp(_)
+                | ScalarType::RoundedTimestampTz(_)
+        )
 }
 
 impl Lowering<'_> {

@@ -23,6 +23,14 @@ pub fn decode_utf8(bytes: &[u8]) -> SqlResult<&str> {
     ))
 }
 
+/// Rounds `value_us` to `precision` fractional digits. As in PostgreSQL, a half is rounded away from the year 2000.
+fn round_timestamp(value_us: i64, precision: u8) -> i64 {
+    let (unit_us, epoch_us) = (10_i128.pow(6 - u32::from(precision)), i128::from(crate::datetime::POSTGRES_EPOCH_US));
+    let offset_us = i128::from(value_us) - epoch_us;
+    let rounded = i64::try_from((offset_us + offset_us.signum() * unit_us / 2) / unit_us * unit_us + epoch_us);
+    rounded.ok().filter(|_| !crate::datetime::is_infinite_timestamp(value_us)).unwrap_or(value_us)
+}
+
 /// Parses `text` as `scalar_type` and applies the type's modifier as an assignment does.
 /// A `timestamptz` without an offset is local time in `zone`.
 pub fn parse_text<'a>(
@@ -46,6 +54,9 @@ pub fn parse_text<'a>(
         Time => Datum::Time(parse_time(text)?),
         Timestamp => Datum::Timestamp(parse_timestamp(text, None)?),
         TimestampTz => Datum::TimestampTz(parse_timestamp(text, Some(zone))?),
+        RoundedTimestamp(_) | RoundedTimestampTz(_) => {
+            apply_modifier(parse_text(text, scalar_type.without_modifier(), zone, arena)?, scalar_type, false, arena)?
+        }
         Interval => Datum::Interval(crate::Interval::parse(text)?),
         QualifiedInterval(qualifier) => Datum::Interval(crate::Interval::parse_qualified(text, qualifier)?),
         Uuid => Datum::Uuid(parse_uuid(text).ok_or_else(report_syntax)?),
@@ -95,6 +106,12 @@ pub fn apply_modifier<'a>(
         }
         (Datum::Interval(value), ScalarType::QualifiedInterval(qualifier)) => {
             qualifier.restrict_interval(value)?.into()
+        }
+        (Datum::Timestamp(value), ScalarType::RoundedTimestamp(precision)) => {
+            Datum::Timestamp(round_timestamp(value, precision))
+        }
+        (Datum::TimestampTz(value), ScalarType::RoundedTimestampTz(precision)) => {
+            Datum::TimestampTz(round_timestamp(value, precision))
         }
         (Datum::Text(text), ScalarType::Varchar(length)) => Datum::Text(limit_text(text, length)?),
         (Datum::Text(text), ScalarType::Char(None)) if text.ends_with(' ') => Datum::PaddedText(text),

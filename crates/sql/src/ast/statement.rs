@@ -137,6 +137,9 @@ pub(crate) enum Ddl {
     CreateView(Box<CreateView>),
     CreateTableAs(CreateTableAs),
     Refresh(ObjectName),
+    /// `LOCK TABLE ... IN ACCESS SHARE MODE`.
+    Lock(Vec<ObjectName>),
+    Comment(CommentTarget, Option<String>),
     AlterSchema {
         name: String,
         action: SchemaAction,
@@ -238,6 +241,13 @@ pub(crate) enum ColumnAction {
     SetType(ScalarType),
     SetDefault(Option<SourceExpr>),
     SetNullable(bool),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum CommentTarget {
+    Item(ItemType, ObjectName),
+    Column(ObjectName, String),
+    Schema(String),
 }
 
 #[derive(Clone, Debug)]

@@ -10,7 +10,7 @@ use super::alter_table::{rename_column, resolve_column, rewrite_checks};
 use super::ddl::Changes;
 use super::dependents::{build_redefinition, check_has_environment};
 use super::names::build_permission_error;
-use crate::ast::{AlterAction, ColumnAction, ObjectName, SchemaAction};
+use crate::ast::{AlterAction, ColumnAction, CommentTarget, Constraint, ObjectName, SchemaAction};
 
 impl Binder<'_> {
     pub(super) fn bind_alter_item(
@@ -33,6 +33,9 @@ impl Binder<'_> {
         };
         self.check_item_ownership(item)?;
         let (mut changes, mut catalog) = (Changes::default(), self.catalog.read_all().clone());
+        let (keys, actions): (Vec<_>, Vec<_>) = actions
+            .iter()
+            .partition(|action| matches!(action, AlterAction::AddConstraint(Constraint::PrimaryKey { .. })));
         for action in actions {
             let next = self.bind_alter_action(catalog.require_item(item.id)?, action)?;
             catalog.apply_all(&next.operations, 0)?;
@@ -47,6 +50,9 @@ impl Binder<'_> {
         if altered.revision != item.revision || altered.get_columns() != item.get_columns() {
             self.catalog.record_condition(item.build_revision_condition());
             self.append_dependent_changes(item.id, &mut changes.operations)?;
+        }
+        if !keys.is_empty() {
+            self.append_key_steps(item.id, &keys, &mut changes)?;
         }
         Ok(changes)
     }
@@ -138,6 +144,22 @@ impl Binder<'_> {
             }
         }
         Ok(CatalogOp::SetOwner { target, owner }.into())
+    }
+
+    pub(super) fn bind_comment(&self, target: &CommentTarget, comment: Option<String>) -> SqlResult<Changes> {
+        let (item, column) = match target {
+            CommentTarget::Item(item_type, name) => (self.resolve_typed_item(name, *item_type)?, None),
+            CommentTarget::Column(name, column) => (self.resolve_item(name)?, Some(column)),
+            CommentTarget::Schema(name) => {
+                self.check_schema_ownership(name)?;
+                return Ok(
+                    CatalogOp::SetComment { target: GrantTarget::Schema(name.clone()), column: None, comment }.into()
+                );
+            }
+        };
+        self.check_item_ownership(item)?;
+        let column = column.map(|name| resolve_column(item, name)).transpose()?;
+        Ok(CatalogOp::SetComment { target: GrantTarget::Item(item.id), column, comment }.into())
     }
 
     pub(super) fn bind_alter_schema(&self, name: &str, action: &SchemaAction) -> SqlResult<Changes> {

@@ -94,9 +94,6 @@ impl Binder<'_> {
                 steps.push(build_validation(item, &format!("NOT ({})", predicate.sql), error));
                 table.checks.push(check);
             }
-            AlterAction::AddConstraint(Constraint::PrimaryKey { .. }) => {
-                return Err(SqlError::unsupported("ALTER TABLE ... ADD PRIMARY KEY"));
-            }
             AlterAction::DropConstraint { name, .. } | AlterAction::RenameConstraint { name, .. }
                 if find_constraint_name(table, name).is_none() =>
             {

@@ -67,7 +67,30 @@ const MACROS: &[Macro] = &[
         &["pg_get_viewdef", "pg_get_constraintdef"],
         &[Oid, Bool],
         1,
-        "(SELECT definition FROM tidemark.definitions WHERE oid = $1)",
+        "(SELECT coalesce(CASE WHEN current_schema IS NULL THEN qualified_definition END, definition) \
+         FROM tidemark.definitions WHERE oid = $1)",
+    ),
+    define_function(&["obj_description"], &[Oid], 1, "col_description($1, 0)"),
+    define_function(
+        &["obj_description"],
+        &[Oid, Text],
+        2,
+        "(SELECT description FROM pg_catalog.pg_description WHERE objoid = $1 AND objsubid = 0 \
+         AND $2 = CASE classoid WHEN 'pg_catalog.pg_class'::regclass THEN 'pg_class' ELSE 'pg_namespace' END)",
+    ),
+    define_function(
+        &["col_description"],
+        &[Oid, Int4],
+        2,
+        "(SELECT min(description) FROM pg_catalog.pg_description WHERE objoid = $1 AND objsubid = $2)",
+    ),
+    define_function(
+        &["acldefault"],
+        &[Text, Oid],
+        2,
+        "(SELECT ARRAY[owner || CASE $1 WHEN 'r' THEN '=arwd/' WHEN 'n' THEN '=UC/' ELSE '=U/' END || owner] \
+         FROM (SELECT oid, CASE WHEN rolname ~ '^[A-Za-z0-9_]+$' THEN rolname::text ELSE quote_ident(rolname) END AS owner \
+         FROM pg_catalog.pg_roles) roles WHERE oid = $2)",
     ),
     define_function(&["pg_get_indexdef"], &[Oid], 1, "(SELECT definition FROM tidemark.definitions WHERE oid = $1)"),
     define_function(
@@ -133,6 +156,10 @@ pub(super) fn get_input_type(target: ScalarType) -> ScalarType {
 pub(super) fn find_table_macro(call: &FunctionCall) -> SqlResult<Option<Box<Query>>> {
     match (call.name.as_str(), call.arguments.len()) {
         ("pg_get_keywords", 0) => parse_query("SELECT * FROM tidemark.keywords").map(Some),
+        // No object has options of a foreign-data wrapper.
+        ("pg_options_to_table", 1) => {
+            parse_query("SELECT NULL::text AS option_name, NULL::text AS option_value WHERE false").map(Some)
+        }
         // No table is a partition in the sense of `pg_inherits`.
         ("pg_partition_ancestors", 1) => parse_query("SELECT NULL::regclass AS relid WHERE false").map(Some),
         _ => Ok(None),

@@ -53,6 +53,8 @@ fn get_tag(ddl: &Ddl) -> &'static str {
         Ddl::AlterItem { item_type: ItemType::Index, .. } => "ALTER INDEX",
         Ddl::AlterSchema { .. } => "ALTER SCHEMA",
         Ddl::CreateTableAs(_) => "CREATE TABLE AS",
+        Ddl::Comment(..) => "COMMENT",
+        Ddl::Lock(_) => crate::plan::LOCK_TAG,
         Ddl::Refresh(_) => "REFRESH MATERIALIZED VIEW",
         Ddl::AlterItem { .. } => "ALTER MATERIALIZED VIEW",
         Ddl::Drop { object_type, .. } => match object_type {
@@ -103,6 +105,13 @@ impl Binder<'_> {
             Ddl::CreateTable(table) => self.bind_create_table(table),
             Ddl::CreateTableAs(table) => self.bind_create_table_as(table),
             Ddl::AlterSchema { name, action } => self.bind_alter_schema(name, action),
+            Ddl::Comment(target, comment) => self.bind_comment(target, comment.clone()),
+            Ddl::Lock(names) => {
+                names.iter().try_for_each(|name| {
+                    self.catalog.check_item_privilege(self.resolve_item(name)?, Privilege::Select)
+                })?;
+                Ok(Changes::default())
+            }
             Ddl::Refresh(name) => {
                 let item = self.resolve_typed_item(name, ItemType::MaterializedView)?;
                 self.check_item_ownership(item)?;

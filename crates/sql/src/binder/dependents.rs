@@ -32,6 +32,10 @@ pub fn is_widening(narrow: ScalarType, wide: ScalarType) -> bool {
     match (narrow, wide) {
         (Int2, Int4 | Int8) | (Int4, Int8) | (Float4, Float8) | (Numeric(_), Numeric(None)) => true,
         (Varchar(_) | Text, Varchar(None) | Text) => true,
+        (RoundedTimestamp(_), Timestamp) | (RoundedTimestampTz(_), TimestampTz) => true,
+        (RoundedTimestamp(old), RoundedTimestamp(new)) | (RoundedTimestampTz(old), RoundedTimestampTz(new)) => {
+            old <= new
+        }
         (Varchar(Some(length)), Varchar(Some(new_length))) => length <= new_length,
         (Numeric(Some((precision, scale))), Numeric(Some(new))) => precision <= new.0 && scale == new.1,
         _ => narrow == wide,

@@ -410,6 +410,12 @@ impl Binder<'_> {
             }
             operands.push(bound);
         }
+        if operands[0].scalar_type == ScalarType::Name && end.is_none() {
+            return self.expand_macro(
+                "CASE WHEN $2 BETWEEN 0 AND 63 THEN substr($1::text, $2 + 1, 1)::\"char\" END",
+                operands,
+            );
+        }
         if end.is_some() { self.apply_function("array_slice", operands) } else { self.apply_operator("[]", operands) }
     }
 
@@ -437,7 +443,7 @@ fn mark_shifted_clock(value: &mut Typed, other_type: ScalarType) {
         operand = left;
     }
     if matches!(
-        (operand, value.scalar_type, other_type),
+        (operand, value.scalar_type, other_type.without_modifier()),
         (ScalarExpr::Context(ContextValue::MzNow), Int8, Date | Timestamp | TimestampTz)
     ) {
         value.scalar_type = MzTimestamp;

@@ -89,6 +89,7 @@ impl Binder<'_> {
                 let name = ObjectName { schema: Some(relation.schema.to_owned()), name: name.name.clone() };
                 self.record_system_use(relation, name.clone());
                 let (node, columns) = self.build_leaf(relation.build_plan(), &relation.columns, relation.get_key());
+                self.stored.system_oids.insert(columns[0].id, relation.oid);
                 Ok((node, self.build_input_scope(ScopeRelation { name, columns, primary_key: None }, alias)?))
             }
         }

@@ -23,6 +23,7 @@ mod names;
 mod order;
 mod parameters;
 mod postponement;
+mod primary_key;
 mod privilege_function;
 mod query;
 mod record;

@@ -59,7 +59,7 @@ impl Binder<'_> {
         }
         for field in fields {
             let element_type = field.scalar_type.get_element_type().unwrap_or(field.scalar_type);
-            self.stored.has_instant_field |= element_type == ScalarType::TimestampTz;
+            self.stored.has_instant_field |= element_type.without_modifier() == ScalarType::TimestampTz;
             values.push(match field.scalar_type {
                 ScalarType::Char(_) => self.coerce_value(field, ScalarType::Char(None), CastContext::Implicit)?,
                 other if other.get_printable_type() != other => self.annotate_object_name(field)?,

@@ -294,6 +294,12 @@ impl Binder<'_> {
     }
 
     pub(super) fn resolve_column(&mut self, relation: Option<&ObjectName>, name: &str) -> SqlResult<Typed> {
+        if name == "tableoid"
+            && self.find_column_in_frames(name)?.is_none()
+            && let Some(oid) = self.find_system_oid(relation)
+        {
+            return Ok(oid);
+        }
         let column = match relation {
             Some(relation) => find_column(&self.resolve_relation(relation)?.columns, name)?.ok_or_else(|| {
                 SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {}.{name} does not exist", relation.name))
@@ -308,6 +314,19 @@ impl Binder<'_> {
         let (id, value) = (column.id, column.to_value());
         self.record_reference(id, value.scalar_type)?;
         Ok(value)
+    }
+
+    /// Returns the `tableoid` of `relation`, or of the only entry of `FROM`, if that is a system relation.
+    fn find_system_oid(&self, relation: Option<&ObjectName>) -> Option<Typed> {
+        let relation = match (relation, &self.frames.last()?.scope.relations[..]) {
+            (Some(name), _) => self.resolve_relation(name).ok()?,
+            (None, [only]) => only,
+            _ => return None,
+        };
+        let id = relation.columns.first()?.id;
+        let oid = ScalarExpr::new_literal(tidemark_repr::Datum::Int((*self.stored.system_oids.get(&id)?).into()));
+        let is_null_extended = ScalarExpr::new_is_null(ScalarExpr::Column(id));
+        Some(Typed::new(ScalarExpr::new_if(is_null_extended, ScalarExpr::new_null(), oid), ScalarType::Oid))
     }
 
     /// Records a use of the column `id` by its name.

@@ -226,7 +226,8 @@ impl Binder<'_> {
     /// Binds a time on the timeline: milliseconds since 1970, or a timestamp.
     fn bind_timestamp(&mut self, time: Option<&Expr>, clause: &'static str) -> SqlResult<Option<ScalarExpr>> {
         let convert = |binder: &mut Self, value: Typed| {
-            let is_timestamp = matches!(value.scalar_type, ScalarType::Timestamp | ScalarType::TimestampTz);
+            let is_timestamp =
+                matches!(value.scalar_type.without_modifier(), ScalarType::Timestamp | ScalarType::TimestampTz);
             binder.coerce_argument(value, if is_timestamp { ScalarType::MzTimestamp } else { ScalarType::Int8 }, clause)
         };
         // PostgreSQL's rules would give the parameter of `AS OF $1 - 1` the type `integer`, which is too narrow.

@@ -35,6 +35,8 @@ pub(super) struct StoredState {
     pub is_existing_view: bool,
     /// The system relations that the text reads.
     pub system_relations: BTreeSet<ObjectName>,
+    /// The object identifier of each entry of `FROM` that is a system relation, by its first column.
+    pub system_oids: BTreeMap<ColumnId, u32>,
     /// The plain views that have been bound for this statement.
     views: BTreeMap<CollectionId, View>,
     /// For each of those views, the indexes of the columns that derive from a `name`.

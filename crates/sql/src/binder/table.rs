@@ -42,7 +42,7 @@ pub(super) fn to_column(definition: &ColumnDefinition) -> Column {
 }
 
 /// Returns the index of each of `names`, the distinct columns of `clause`.
-fn resolve_key_columns(columns: &[Column], names: &[String], clause: &str) -> SqlResult<Vec<usize>> {
+pub(super) fn resolve_key_columns(columns: &[Column], names: &[String], clause: &str) -> SqlResult<Vec<usize>> {
     let mut indexes = Vec::new();
     for name in names {
         let index = columns.iter().position(|column| column.name == *name).ok_or_else(|| {

@@ -12,8 +12,9 @@ use crate::ast::ObjectName;
 use crate::binder::add_literal_offsets;
 use crate::parser::ReferencedNames;
 
-/// Returns the text of `SHOW CREATE`. It has the same meaning in every `TimeZone`.
-pub(crate) fn format_definition(catalog: &Catalog, item: &Item) -> String {
+/// Returns the text of `SHOW CREATE`. It has the same meaning in every `TimeZone`. With `lists_inputs`, that of
+/// a view also has it in every search path.
+pub(crate) fn format_definition(catalog: &Catalog, item: &Item, lists_inputs: bool) -> String {
     if let Some(table) = item.as_table() {
         let rewritten = add_literal_offsets(catalog, item, table);
         return if rewritten == *table && item.renamed_at == 0 {
@@ -33,7 +34,7 @@ pub(crate) fn format_definition(catalog: &Catalog, item: &Item) -> String {
     let inputs = stored.inputs.iter().map(|input| rename_input(catalog, input)).collect();
     let environment = ViewEnvironment { time_zone: stored.time_zone, inputs };
     let is_original = item.renamed_at == 0 && query_sql == stored_sql && !item.create_sql.is_empty();
-    let options = format_options(list_view_options(catalog, item, query_sql, &environment));
+    let options = format_options(list_view_options(catalog, item, query_sql, &environment, lists_inputs));
     let name = format!("{} ({})", format_name(&item.name), item.format_columns(0..item.get_columns().len()));
     let name = name.trim_end_matches(" ()");
     match item.as_materialized_view() {
@@ -46,7 +47,13 @@ pub(crate) fn format_definition(catalog: &Catalog, item: &Item) -> String {
     }
 }
 
-fn list_view_options(catalog: &Catalog, item: &Item, query_sql: &str, environment: &ViewEnvironment) -> Vec<String> {
+fn list_view_options(
+    catalog: &Catalog,
+    item: &Item,
+    query_sql: &str,
+    environment: &ViewEnvironment,
+    lists_inputs: bool,
+) -> Vec<String> {
     let (mut options, referenced) = (Vec::from_iter(format_retention(item)), ReferencedNames::scan(query_sql));
     options
         .extend(item.as_materialized_view().and_then(|view| Some(format!("PARTITIONS = {}", view.partition_count?))));
@@ -64,7 +71,7 @@ fn list_view_options(catalog: &Catalog, item: &Item, query_sql: &str, environmen
         (is_unqualified && !is_in_default_path) || has_added_columns
     };
     // The order of the inputs matters, so either all are listed or none.
-    if environment.inputs.iter().any(needs_option) {
+    if lists_inputs || environment.inputs.iter().any(needs_option) {
         for input in &environment.inputs {
             let columns: Vec<_> = input.columns.iter().map(|column| quote_identifier(column)).collect();
             options.push(format!("INPUT {} ({})", format_name(&input.name), columns.join(", ")));

@@ -58,5 +58,5 @@ fn is_fixed_width(scalar_type: ScalarType) -> bool {
     use ScalarType::*;
     scalar_type.is_integer()
         || matches!(scalar_type, Bool | Float4 | Float8 | InternalChar | Oid | Uuid | MzTimestamp)
-        || matches!(scalar_type, Date | Time | Timestamp | TimestampTz | Interval | QualifiedInterval(_))
+        || matches!(scalar_type.without_modifier(), Date | Time | Timestamp | TimestampTz | Interval)
 }

@@ -16,6 +16,8 @@ impl Parser<'_> {
             "create" => self.parse_create(),
             "alter" => self.parse_alter(),
             "drop" => self.parse_drop(),
+            "comment" => self.parse_comment(),
+            "lock" => self.parse_lock(),
             "refresh" => {
                 self.expect_all(&["materialized", "view"])?;
                 self.accept("concurrently");

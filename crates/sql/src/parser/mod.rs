@@ -19,6 +19,7 @@ mod session;
 mod source;
 mod statement;
 mod types;
+mod utility;
 mod view;
 mod write;
 

@@ -99,7 +99,7 @@ impl Parser<'_> {
     }
 
     /// Parses a column reference, `relation.*` or a function call.
-    fn parse_name(&mut self) -> SqlResult<Expr> {
+    pub(super) fn parse_name(&mut self) -> SqlResult<Expr> {
         let (first_index, mut qualifiers) = (self.index, Vec::new());
         let mut name = self.parse_label()?;
         while self.accept(".") {

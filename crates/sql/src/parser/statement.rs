@@ -15,12 +15,10 @@ const UNSUPPORTED_STATEMENTS: &[&str] = &[
     "call",
     "checkpoint",
     "cluster",
-    "comment",
     "do",
     "import",
     "listen",
     "load",
-    "lock",
     "merge",
     "notify",
     "reassign",
@@ -50,7 +48,7 @@ impl Parser<'_> {
             "select" | "values" | "table" | "with" | "(" | "insert" | "update" | "delete" => {
                 return self.parse_query_or_write();
             }
-            "create" | "alter" | "drop" | "grant" | "revoke" | "refresh" => {
+            "create" | "alter" | "drop" | "grant" | "revoke" | "refresh" | "comment" | "lock" => {
                 return self.parse_ddl().map(|ddl| StatementKind::Ddl(Box::new(ddl)));
             }
             "copy" => Self::parse_copy,

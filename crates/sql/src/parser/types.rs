@@ -96,7 +96,7 @@ impl Parser<'_> {
             if self.accept_all(&["with", "time", "zone"]) {
                 return match base {
                     ScalarType::Time => Err(SqlError::unsupported("type time with time zone")),
-                    _ => Ok(ScalarType::TimestampTz),
+                    _ => Ok(ScalarType::TimestampTz.with_modifier(scalar_type.get_modifier())),
                 };
             }
             self.accept_all(&["without", "time", "zone"]);
@@ -151,10 +151,9 @@ fn apply_modifiers(base: ScalarType, name: &str, modifiers: &[u32]) -> SqlResult
         (Interval, &[precision]) => {
             Ok(IntervalQualifier::UNRESTRICTED.with_precision(precision).map_or(base, QualifiedInterval))
         }
-        (Time | Timestamp | TimestampTz, &[6]) => Ok(base),
-        (Time | Timestamp | TimestampTz, &[precision]) => {
-            Err(SqlError::unsupported(format_args!("precision {precision} for type {name}")))
-        }
+        (Time | Timestamp | TimestampTz, &[6..=u32::MAX]) => Ok(base),
+        (Timestamp | TimestampTz, &[precision]) => Ok(base.with_modifier(precision as i32)),
+        (Time, &[precision]) => Err(SqlError::unsupported(format_args!("precision {precision} for type {name}"))),
         _ => Err(build_modifier_error(format!("invalid type modifier {modifiers:?} for type {name}"))),
     }
 }

@@ -22,7 +22,9 @@ impl Parser<'_> {
         }
         self.expect("as")?;
         let (query, query_sql) = self.parse_with_text(Self::parse_query)?;
-        if !(is_materialized && self.accept_all(&["with", "data"])) && self.accept("with") {
+        if is_materialized {
+            self.parse_with_data()?;
+        } else if self.accept("with") {
             return Err(self.build_unsupported_error("CREATE VIEW ... WITH"));
         }
         let (query, query_sql) = (*query, query_sql.to_owned());

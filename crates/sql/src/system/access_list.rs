@@ -9,6 +9,28 @@ pub(super) const RELATION_LETTERS: &[(Privilege, char)] =
 /// The same for a schema.
 pub(super) const SCHEMA_LETTERS: &[(Privilege, char)] = &[(Privilege::Usage, 'U'), (Privilege::Create, 'C')];
 
+pub(super) const DEFINITIONS: &[super::Definition] = &[super::define_relation(
+    "information_schema.role_table_grants",
+    "grantor name, grantee name, table_catalog name, table_schema name, table_name name, privilege_type text",
+    |catalog, rows| {
+        for item in catalog.list_items().filter(|item| item.as_table().is_some() || item.is_plain_view()) {
+            let owned = RELATION_LETTERS.iter().map(|(privilege, _)| (&item.owner, privilege));
+            let grants = item.grants.iter().filter(|(grantee, _)| **grantee != item.owner);
+            for (grantee, privilege) in
+                owned.chain(grants.flat_map(|(grantee, set)| set.iter().map(move |privilege| (grantee, privilege))))
+            {
+                if [&item.owner, grantee].iter().any(|role| catalog.has_ownership(rows.user, role)) {
+                    super::push_row!(rows, {
+                        grantor: &item.owner, grantee: if grantee == PUBLIC_ROLE { "PUBLIC" } else { grantee },
+                        table_catalog: tidemark_catalog::DATABASE_NAME, table_schema: &item.name.schema,
+                        table_name: &item.name.item, privilege_type: &format!("{privilege:?}").to_uppercase(),
+                    });
+                }
+            }
+        }
+    },
+)];
+
 /// Returns the elements of `relacl` or `nspacl`, or `None` if only the owner has privileges.
 pub(super) fn pack_access_list(owner: &str, grants: &Grants, letters: &[(Privilege, char)]) -> Option<Row> {
     if grants.is_empty() {

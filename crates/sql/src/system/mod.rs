@@ -3,7 +3,9 @@
 //! This module defines the columns of all of them, and the rows of those that derive from the [`Catalog`].
 //! The frontend supplies the rows of the relations in [`runtime`].
 
+mod absent_objects;
 mod access_list;
+mod dependencies;
 mod information_schema;
 mod objects;
 mod privileges;
@@ -26,6 +28,16 @@ use tidemark_catalog::Catalog;
 const SCHEMA_OIDS: [(&str, u32); 3] = [("pg_catalog", 11), ("information_schema", 12), ("tidemark", 13)];
 /// The object identifier of the first system relation.
 const FIRST_SYSTEM_OID: u32 = 1200;
+/// PostgreSQL's object identifiers of the relations for which `pg_dump` has them as constants.
+const FIXED_OIDS: [(&str, u32); 7] = [
+    ("pg_type", 1247),
+    ("pg_proc", 1255),
+    ("pg_class", 1259),
+    ("pg_am", 2601),
+    ("pg_namespace", 2615),
+    ("pg_extension", 3079),
+    ("pg_collation", 3456),
+];
 /// Item `n` and its primary key have the [`OIDS_PER_ITEM`] object identifiers from this plus `n * OIDS_PER_ITEM`.
 const FIRST_ITEM_OID: u32 = 16_384;
 const OIDS_PER_ITEM: u32 = 4;
@@ -80,7 +92,9 @@ impl SystemRelation {
     /// Returns whether DDL determines the rows. Those of the other relations are constant or describe running nodes.
     pub fn is_derived_from_catalog(&self) -> bool {
         let has_name = |definition: &Definition| definition.name.split_once('.') == Some((self.schema, self.name));
-        self.build_rows.is_some() && !static_catalog::DEFINITIONS.iter().any(has_name)
+        self.build_rows.is_some()
+            && !static_catalog::DEFINITIONS.iter().chain(absent_objects::DEFINITIONS).any(has_name)
+            || matches!(self.name, "pg_description" | "pg_depend" | "pg_rewrite")
     }
 
     pub fn get_key(&self) -> Option<&'static [usize]> {
@@ -96,13 +110,24 @@ static RELATIONS: LazyLock<Vec<SystemRelation>> = LazyLock::new(|| {
         objects::DEFINITIONS,
         runtime::DEFINITIONS,
         privileges::DEFINITIONS,
+        absent_objects::DEFINITIONS,
+        access_list::DEFINITIONS,
     ];
-    groups
+    let mut relations: Vec<_> = groups
         .into_iter()
         .flatten()
         .zip(FIRST_SYSTEM_OID..)
         .map(|(definition, oid)| SystemRelation::new(definition, oid))
-        .collect()
+        .collect();
+    for (name, fixed_oid) in FIXED_OIDS {
+        let relation = relations.iter_mut().find(|relation| relation.name == name).expect("the relation is defined");
+        let unused_oid = std::mem::replace(&mut relation.oid, fixed_oid);
+        relations
+            .iter_mut()
+            .filter(|other| other.oid == fixed_oid && other.name != name)
+            .for_each(|other| other.oid = unused_oid);
+    }
+    relations
 });
 
 pub(crate) fn find_system_relation(schema: &str, name: &str) -> Option<&'static SystemRelation> {

@@ -26,7 +26,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             push_row!(rows, { id: cluster.id.0, name: &cluster.name, replication_factor: cluster.replication_factor });
         }
     }),
-    define_relation("tidemark.definitions", "oid oid, definition text", build_definitions),
+    define_relation("tidemark.definitions", "oid oid, definition text, qualified_definition text", build_definitions),
     define_relation("tidemark.keywords", "word text, catcode char, catdesc text", |_, rows| {
         RESERVED_WORDS.iter().for_each(|word| push_row!(rows, { word: *word, catcode: "R", catdesc: "reserved" }));
         for word in FUNCTION_ONLY_WORDS {
@@ -50,7 +50,7 @@ fn build_objects(catalog: &Catalog, rows: &mut Rows<'_>) {
             retain_history_ms: item.is_collection().then(|| item.get_retain_history_ms()),
             created_at: item.created_at,
             replaced_at: Some(item.revision.defined_at).filter(|time| *time > 0 && item.as_table().is_none()),
-            create_sql: &format_definition(catalog, item),
+            create_sql: &format_definition(catalog, item, false),
         });
     }
 }
@@ -64,12 +64,26 @@ pub(super) fn format_view_definition(catalog: &Catalog, item: &Item) -> Option<S
     ))
 }
 
+/// Returns `query` with the column names of the view `item`, which a dump states nowhere else.
+fn format_qualified_definition(item: &Item, query: &str) -> String {
+    match item.get_columns().len() {
+        0 => format!(" {query};"),
+        column_count => format!(" SELECT * FROM ({query}) definition ({});", item.format_columns(0..column_count)),
+    }
+}
+
 fn build_definitions(catalog: &Catalog, rows: &mut Rows<'_>) {
-    let views =
-        catalog.list_items().filter_map(|item| Some((get_item_oid(item), format_view_definition(catalog, item)?)));
+    for item in catalog.list_items() {
+        let Some((text, environment)) = crate::definition::find_view_source(catalog, item) else { continue };
+        let (definition, qualified) = (
+            format_view_definition(catalog, item),
+            format_qualified_definition(item, &format_query(catalog, text, &environment, true)),
+        );
+        push_row!(rows, { oid: get_item_oid(item), definition: definition.as_ref(), qualified_definition: &qualified });
+    }
     let indexes = list_indexes(catalog).map(|index| (index.oid, index.format_definition()));
     let constraints = list_constraints(catalog).into_iter().map(|constraint| (constraint.oid, constraint.definition));
-    for (oid, definition) in views.chain(indexes).chain(constraints) {
+    for (oid, definition) in indexes.chain(constraints) {
         push_row!(rows, { oid: oid, definition: &definition });
     }
 }

@@ -7,7 +7,7 @@ use tidemark_repr::{Column, Datum, Row};
 use super::access_list::{RELATION_LETTERS, SCHEMA_LETTERS, pack_access_list};
 use super::objects::format_view_definition;
 use super::static_catalog::{BTREE_OID, HEAP_OID};
-use super::types::get_collation_oid;
+use super::types::{get_collation_oid, get_storage};
 use super::*;
 
 /// `CHECK` constraints and defaults are numbered from here, in the order of the catalog.
@@ -35,7 +35,8 @@ pub(super) const DEFINITIONS: &[Definition] = &[
          reltablespace oid, relpages int4, reltuples float4, relallvisible int4, reltoastrelid oid, relhasindex bool, \
          relisshared bool, relpersistence char, relkind char, relnatts int2, relchecks int2, relhasrules bool, \
          relhastriggers bool, relhassubclass bool, relrowsecurity bool, relforcerowsecurity bool, relispopulated bool, \
-         relreplident char, relispartition bool, relrewrite oid, relacl text[], reloptions text[], relpartbound text",
+         relreplident char, relispartition bool, relrewrite oid, relacl text[], reloptions text[], relpartbound text, \
+         relfrozenxid oid, relminmxid oid",
         build_classes,
     ),
     define_relation(
@@ -43,7 +44,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "attrelid oid, attname name, atttypid oid, attstattarget int4, attlen int2, attnum int2, attndims int4, \
          atttypmod int4, attbyval bool, attalign char, attstorage char, attcompression char, attnotnull bool, \
          atthasdef bool, atthasmissing bool, attidentity char, attgenerated char, attisdropped bool, attislocal bool, \
-         attinhcount int4, attcollation oid, attacl text[], attoptions text[], attfdwoptions text[]",
+         attinhcount int4, attcollation oid, attacl text[], attoptions text[], attfdwoptions text[], attmissingval text",
         build_attributes,
     ),
     define_relation("pg_catalog.pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", |catalog, rows| {
@@ -162,6 +163,7 @@ pub(super) struct Class<'a> {
     pub attributes: Vec<Attribute<'a>>,
     pub has_index: bool,
     pub check_count: usize,
+    pub is_security_barrier: bool,
 }
 
 pub(super) struct Attribute<'a> {
@@ -266,6 +268,7 @@ fn describe_item<'a>(catalog: &Catalog, item: &'a Item) -> Option<Class<'a>> {
         },
         attributes: item.list_visible_columns().map(describe_column).collect(),
         has_index: table.is_some_and(|table| table.hidden_key.is_none()) || catalog.has_index(item.id),
+        is_security_barrier: matches!(&item.kind, ItemKind::View(view) if view.is_security_barrier),
         check_count: table.map_or(0, |table| table.checks.len()),
     })
 }
@@ -281,6 +284,7 @@ pub(super) fn list_classes(catalog: &Catalog) -> impl Iterator<Item = Class<'_>>
         attributes: relation.columns.iter().map(|column| Attribute { column, default: None }).collect(),
         has_index: false,
         check_count: 0,
+        is_security_barrier: false,
     });
     let indexes = list_indexes(catalog).map(|index| Class {
         oid: index.oid,
@@ -296,11 +300,13 @@ pub(super) fn list_classes(catalog: &Catalog) -> impl Iterator<Item = Class<'_>>
             .collect(),
         has_index: false,
         check_count: 0,
+        is_security_barrier: false,
     });
     system.chain(catalog.list_items().filter_map(|item| describe_item(catalog, item))).chain(indexes)
 }
 
 fn build_classes(catalog: &Catalog, rows: &mut Rows<'_>) {
+    let barrier_options = Row::pack([Datum::Text("security_barrier=true")]);
     for class in list_classes(catalog) {
         let access_method = match class.kind {
             "i" => BTREE_OID,
@@ -313,6 +319,7 @@ fn build_classes(catalog: &Catalog, rows: &mut Rows<'_>) {
             relowner: find_role_oid(catalog, class.owner), relam: access_method, reltuples: Datum::Float(-1.0),
             relhasindex: class.has_index, relpersistence: "p", relkind: class.kind, relnatts: class.attributes.len(),
             relchecks: class.check_count, relispopulated: true, relreplident: "d", relacl: access_list.as_ref(),
+            reloptions: class.is_security_barrier.then_some(&barrier_options),
         });
     }
 }
@@ -324,7 +331,7 @@ fn build_attributes(catalog: &Catalog, rows: &mut Rows<'_>) {
             push_row!(rows, {
                 attrelid: class.oid, attname: &column.name, atttypid: scalar_type.get_oid(), attstattarget: -1,
                 attlen: i32::from(scalar_type.get_length()), attnum: number, atttypmod: scalar_type.get_modifier(),
-                attndims: i32::from(scalar_type.get_element_type().is_some()), attalign: "i", attstorage: "p",
+                attndims: i32::from(scalar_type.get_element_type().is_some()), attalign: "i", attstorage: get_storage(scalar_type),
                 attcompression: "", attnotnull: !column.nullable && class.kind != "i", atthasdef: default.is_some(),
                 attidentity: "", attgenerated: "", attislocal: true, attcollation: get_collation_oid(scalar_type),
             });

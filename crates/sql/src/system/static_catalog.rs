@@ -74,14 +74,29 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             }
         },
     ),
-    define_empty("pg_catalog.pg_description", "objoid oid, classoid oid, objsubid int4, description text"),
+    define_relation(
+        "pg_catalog.pg_description",
+        "objoid oid, classoid oid, objsubid int4, description text",
+        super::dependencies::build_descriptions,
+    ),
     define_empty("pg_catalog.pg_shdescription", "objoid oid, classoid oid, description text"),
-    define_empty(
+    define_relation(
         "pg_catalog.pg_depend",
         "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char",
+        super::dependencies::build_dependencies,
     ),
     define_empty("pg_catalog.pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
-    define_empty("pg_catalog.pg_extension", "oid oid, extname name, extowner oid, extnamespace oid, extversion text"),
+    define_relation(
+        "pg_catalog.pg_extension",
+        "oid oid, extname name, extowner oid, extnamespace oid, extversion text, extrelocatable bool, extconfig oid[], \
+         extcondition text[]",
+        |_, rows| {
+            push_row!(rows, {
+                oid: super::dependencies::EXTENSION_OID, extname: "tidemark", extowner: SUPERUSER_OID,
+                extnamespace: PG_CATALOG_OID, extversion: env!("CARGO_PKG_VERSION"),
+            });
+        },
+    ),
     define_empty(
         "pg_catalog.pg_opclass",
         "oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, opcintype oid, \
@@ -94,7 +109,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define_empty("pg_catalog.pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"),
     define_empty(
         "pg_catalog.pg_partitioned_table",
-        "partrelid oid, partstrat char, partnatts int2, partattrs int2vector",
+        "partrelid oid, partstrat char, partnatts int2, partattrs int2vector, partclass oid[]",
     ),
     define_empty(
         "pg_catalog.pg_sequence",
@@ -107,9 +122,10 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             push_row!(rows, { oid: TABLESPACE_OID, spcname: "pg_default", spcowner: SUPERUSER_OID });
         },
     ),
-    define_empty(
+    define_relation(
         "pg_catalog.pg_rewrite",
         "oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool, ev_qual text, ev_action text",
+        super::dependencies::build_rules,
     ),
     define_empty(
         "pg_catalog.pg_trigger",
@@ -130,7 +146,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool, \
          pubtruncate bool, pubviaroot bool",
     ),
-    define_empty("pg_catalog.pg_publication_rel", "oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2vector"),
+    define_empty("pg_catalog.pg_publication_rel", "oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2[]"),
     define_empty("pg_catalog.pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"),
     define_empty("pg_catalog.pg_foreign_table", "ftrelid oid, ftserver oid, ftoptions text[]"),
 ];

@@ -75,9 +75,9 @@ fn get_type_facts(name: &str) -> TypeFacts {
 }
 
 pub(super) fn push_type(rows: &mut Rows<'_>, scalar_type: ScalarType, name: &str, array_oid: u32) {
-    let (_, mut procedure_oids, mut alignment, mut storage) = get_type_facts(scalar_type.get_name());
+    let (_, mut procedure_oids, mut alignment, _) = get_type_facts(scalar_type.get_name());
     if matches!(scalar_type, ScalarType::Array(_)) {
-        (_, procedure_oids, _, storage) = get_type_facts("array");
+        (_, procedure_oids, _, _) = get_type_facts("array");
         alignment = if alignment == "d" { "d" } else { "i" };
     }
     let (subscript_oid, element_oid) = match (scalar_type, scalar_type.get_element_type()) {
@@ -96,6 +96,11 @@ pub(super) fn push_type(rows: &mut Rows<'_>, scalar_type: ScalarType, name: &str
         typispreferred: tidemark_expr::is_preferred(scalar_type), typisdefined: true, typdelim: ",",
         typsubscript: subscript_oid, typelem: element_oid, typarray: array_oid,
         typinput: procedure_oids[0], typoutput: procedure_oids[1], typreceive: procedure_oids[2], typsend: procedure_oids[3],
-        typalign: alignment, typstorage: storage, typtypmod: -1, typcollation: get_collation_oid(scalar_type),
+        typalign: alignment, typstorage: get_storage(scalar_type), typtypmod: -1, typcollation: get_collation_oid(scalar_type),
     });
+}
+
+/// Returns `typstorage`.
+pub(super) fn get_storage(scalar_type: ScalarType) -> &'static str {
+    get_type_facts(if matches!(scalar_type, ScalarType::Array(_)) { "array" } else { scalar_type.get_name() }).3
 }

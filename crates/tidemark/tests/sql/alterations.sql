@@ -95,3 +95,36 @@ SELECT * FROM unfilled;
 CREATE TABLE failing AS SELECT 1 / (id - 1) AS quotient FROM readings;
 SELECT * FROM failing;
 CREATE TABLE duplicated AS SELECT 1 AS a, 2 AS a;
+
+-- Comments.
+COMMENT ON TABLE copied IS 'it''s a copy';
+COMMENT ON COLUMN copied.depot IS $$a code$$;
+COMMENT ON COLUMN copied.absent IS 'none';
+COMMENT ON VIEW copied IS 'no view';
+COMMENT ON COLUMN copied.id IS 'removed';
+COMMENT ON COLUMN copied.id IS NULL;
+
+-- A new primary key.
+CREATE VIEW copied_ids AS SELECT id FROM copied;
+CREATE INDEX copied_by_depot ON copied (depot);
+ALTER TABLE copied ADD PRIMARY KEY (depot);
+ALTER TABLE copied ADD PRIMARY KEY (nothing);
+ALTER TABLE copied ADD PRIMARY KEY (absent);
+ALTER TABLE copied ADD CONSTRAINT copied_key PRIMARY KEY (id);
+ALTER TABLE copied ADD PRIMARY KEY (id);
+INSERT INTO copied VALUES (1);
+INSERT INTO copied VALUES (1), (9) ON CONFLICT ON CONSTRAINT copied_key DO NOTHING;
+SELECT * FROM copied_ids;
+DROP INDEX copied_by_depot;
+SELECT obj_description('copied'::regclass, 'pg_class'), col_description('copied'::regclass, 1), col_description('copied'::regclass, 2);
+
+-- Timestamps with a precision.
+CREATE TABLE stamps (at timestamp(0) PRIMARY KEY, instant timestamp(3) with time zone);
+INSERT INTO stamps VALUES ('2024-01-01 10:00:00.5', '2024-01-01 10:00:00.1235+02'), ('1999-01-01 10:00:00.5', '1960-01-01 10:00:00.9995Z'), ('infinity', DATE '2024-05-01');
+INSERT INTO stamps VALUES (TIMESTAMPTZ '2024-01-01 10:00:00.7Z');
+SELECT *, at + INTERVAL '1.5 s', instant::timestamp(1), instant::date, at::text, to_jsonb(instant), coalesce(at, at), coalesce(at, instant) FROM stamps;
+SELECT min(at), max(instant), array_agg(at ORDER BY at) FROM stamps WHERE at <> '2024-01-01 10:00:00.7' AND instant < at;
+SELECT count(*) FROM stamps WHERE at = '2024-01-01 10:00:00.7' OR at IN ('2024-01-01 10:00:00.8', '2024-01-01 10:00:00.9');
+SELECT date_trunc('hour', instant), extract(epoch FROM instant), greatest(at, '2030-01-01 00:00:00.4') FROM stamps;
+SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'stamps'::regclass AND attnum > 0;
+ALTER TABLE stamps ALTER instant TYPE timestamptz;

@@ -1,0 +1,76 @@
+"""Run dbt-postgres with its own materializations, and with those of integrations/dbt."""
+
+import json
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import psycopg
+
+PACKAGE_DIRECTORY = Path(__file__).resolve().parents[2] / "integrations/dbt"
+SEED = "{{ ref('parcels') }}"
+LOADS_CONFIG = (
+    "'live_materialized_view', retain_history='1h', indexes=[{'columns': ['load']}], grants={'select': ['viewer']}"
+)
+MODELS = {
+    "as_view": ("'view'", f"select * from {SEED}"),
+    "as_table": ("'table', indexes=[{'columns': ['depot']}]", "select * from {{ ref('as_view') }}"),
+    "as_materialized": ("'materialized_view'", "select * from {{ ref('as_table') }}"),
+    "heavy": ("'live_view'", f"select * from {SEED} where weight > 1"),
+    "loads": (LOADS_CONFIG, "select depot, sum(weight) as load from {{ ref('heavy') }} group by depot"),
+    "total": ("'live_materialized_view'", "select sum(load)::int as total from {{ ref('loads') }}"),
+}
+
+
+def write_model(directory, name, config, query):
+    (directory / f"models/{name}.sql").write_text(f"{{{{ config(materialized={config}) }}}}\n{query}\n")
+
+
+def write_project(directory, info):
+    output = {"type": "postgres", "host": info.host, "port": info.port, "user": info.user, "password": ""}
+    output |= {"dbname": info.dbname, "schema": "analytics", "threads": 4}
+    column = {"name": "depot", "data_tests": ["unique", "not_null"]}
+    models = {"+persist_docs": {"relation": True, "columns": True}}
+    flags = {"send_anonymous_usage_stats": False}
+    files = {
+        "dbt_project.yml": {"name": "freight", "profile": "freight", "flags": flags, "models": models},
+        "profiles.yml": {"freight": {"target": "test", "outputs": {"test": output}}},
+        "packages.yml": {"packages": [{"local": str(PACKAGE_DIRECTORY)}]},
+        "models/schema.yml": {
+            "version": 2,
+            "models": [{"name": "loads", "description": "By depot", "columns": [column]}],
+        },
+    }
+    for name in ["models", "seeds"]:
+        (directory / name).mkdir()
+    for name, contents in files.items():
+        (directory / name).write_text(json.dumps(contents))
+    (directory / "seeds/parcels.csv").write_text("id,depot,weight\n1,ams,10\n2,ams,20\n3,ber,5\n")
+    for name, (config, query) in MODELS.items():
+        write_model(directory, name, config, query)
+
+
+def main():
+    connection = psycopg.connect(sys.argv[1], autocommit=True, options="-c search_path=analytics")
+    connection.execute("CREATE ROLE viewer")
+    with tempfile.TemporaryDirectory() as directory_name, psycopg.connect(sys.argv[1]) as subscriber:
+        directory = Path(directory_name)
+        write_project(directory, connection.info)
+        for command in ["deps", "build"]:
+            subprocess.run(["dbt", command, "--quiet"], cwd=directory, check=True, stdout=sys.stderr)
+        subscriber.execute("DECLARE changes CURSOR FOR SUBSCRIBE analytics.total")
+        assert subscriber.execute("FETCH 1 changes").fetchall()[0][1:] == (1, 35)
+
+        write_model(directory, "loads", LOADS_CONFIG, MODELS["loads"][1].replace("sum(weight)", "sum(2 * weight)"))
+        connection.execute("INSERT INTO parcels VALUES (4, 'cph', 1)")
+        subprocess.run(["dbt", "run", "--quiet"], cwd=directory, check=True, stdout=sys.stderr)
+        assert sorted(row[1:] for row in subscriber.execute("FETCH 2 changes")) == [(-1, 35), (1, 70)]
+    replaced = connection.execute("SELECT name FROM tidemark.objects WHERE replaced_at IS NOT NULL").fetchall()
+    assert replaced == [("loads",)], replaced
+    for name in ["as_view", "as_table", "as_materialized"]:
+        assert connection.execute(f"SELECT count(*), sum(weight) FROM {name}").fetchall() == [(4, 36)], name
+    assert connection.execute("SELECT obj_description('loads'::regclass)").fetchall() == [("By depot",)]
+
+
+main()

@@ -1,0 +1,8 @@
+SELECT * FROM site.scans ORDER BY id;
+SELECT dock, load FROM site.busy;
+SELECT * FROM site.all_notes ORDER BY body;
+SELECT * FROM "Notes" ORDER BY body;
+SELECT relname, relkind, pg_get_userbyid(relowner), reloptions, coalesce(array_to_string(relacl, ',') LIKE '%clerk=ar/%', false)
+FROM pg_class WHERE relnamespace IN ('site'::regnamespace, 'public'::regnamespace) ORDER BY relname;
+SELECT conname, contype FROM pg_constraint WHERE conrelid = 'site.scans'::regclass ORDER BY conname;
+SELECT col_description('site.scans'::regclass, 3), obj_description('site'::regnamespace, 'pg_namespace');

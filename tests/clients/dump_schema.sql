@@ -1,0 +1,18 @@
+CREATE SCHEMA site;
+COMMENT ON SCHEMA site IS 'one warehouse';
+CREATE TABLE site.old_scans (id int PRIMARY KEY, unused int, dock text NOT NULL DEFAULT 'north', mass int CHECK (mass > 0));
+CREATE TABLE "Notes" (body text, at timestamp(3));
+INSERT INTO site.old_scans VALUES (1, 0, 'north', 10), (2, 0, 'north', 20), (3, 0, 'south', NULL);
+INSERT INTO "Notes" VALUES (E'two\nlines\t\\', '2030-01-01 10:00:00.12345'), (NULL, NULL), (NULL, NULL);
+CREATE INDEX by_dock ON site.old_scans (dock);
+SET search_path = site, public;
+CREATE MATERIALIZED VIEW totals (dock, load) AS SELECT dock, sum(mass) FROM old_scans GROUP BY dock;
+CREATE VIEW busy WITH (security_barrier) AS SELECT * FROM totals WHERE load > 10;
+CREATE VIEW all_notes AS SELECT * FROM "Notes";
+ALTER TABLE old_scans RENAME TO scans;
+ALTER TABLE scans RENAME mass TO weight;
+ALTER TABLE scans DROP unused;
+ALTER TABLE "Notes" ADD author text DEFAULT 'nobody', OWNER TO clerk;
+COMMENT ON COLUMN scans.weight IS 'in kg';
+GRANT USAGE ON SCHEMA site TO clerk;
+GRANT SELECT, INSERT ON scans TO clerk;
