@@ -26,3 +26,6 @@ program has the core. So the split started at the first dip.
 **Second fix.** A split adds no CPU time. It now starts only if each group of cores that it loads stays less busy than the thread that it relieves. Both sides scale
 with the write rate, so no dip changes the answer. A worker also counts as using at least what its views need per second of progress. With that, an expensive view that
 throttles is overloaded again and has the reserved share. `a_view_that_is_behind_is_not_split_onto_a_worker_that_is_as_busy_at_any_write_rate` tests it.
+
+Workers that share their cores were then judged by chance. If the old worker was no target, its replaced work was not counted, and on two cores no saturated view was ever split.
+If it was one, nothing was checked. The replaced work now always counts, and only cores that lose a quarter of it are exempt.

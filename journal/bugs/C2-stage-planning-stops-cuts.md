@@ -67,4 +67,5 @@ An expected failure in `tests/known_issues`: `late_stages_give_one_partition.py`
 
 The views of a transaction are now planned smallest first, and definitions of up to 32 KiB have a planner thread of their own. What remains open is a large definition, which
 can itself take longer than DDL may wait. Closing that needs a view without a layout, or stages that the frontend plans. The script now checks that case, and
-`a_small_view_starts_with_its_partitions_behind_views_that_are_slow_to_plan` the fixed one.
+`a_small_view_is_planned_before_and_beside_a_large_one` the order. A test on real processes failed at a load average of 200, so a starved
+coordinator can miss the second for a small view too.

@@ -47,3 +47,5 @@ just that: the median view's delay was small, so the lag bound was 80 ms, and pa
 
 The target of twice the earlier p99 is missed. The capacity of that core varied twofold, and the remaining waits were delays above 200 ms. In several of them the limit still rose, because the
 mean utilization of the last second was low. A view that has been busy for the whole of its delay now counts as saturated at once.
+With that, one run at a load average above 100 had a p99 of 34 and 99 ms, a maximum of 1,115 ms, and 215 ms for the other writer. It admitted 79 % of the capacity
+that was measured beforehand. The load hides whether the rule helps.

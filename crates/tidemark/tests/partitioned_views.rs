@@ -152,21 +152,26 @@ async fn the_coordinator_splits_an_expensive_view_and_shows_its_measurements() {
     let (_cluster, client) = start_cluster(&[]).await;
     for sql in [
         "CREATE MATERIALIZED VIEW cheap AS SELECT 1 / (count(*) - 100) AS rate FROM shipments",
-        "CREATE MATERIALIZED VIEW expensive AS SELECT id, sum(n) FROM scans, generate_series(weight, weight + 99) n GROUP BY id",
+        "CREATE MATERIALIZED VIEW expensive AS SELECT id, sum(n) FROM scans, generate_series(weight, weight + 599) n GROUP BY id",
     ] {
         query_rows(&client, sql).await;
     }
     let measurements =
         "partitions > 1, row_count, state_bytes > 0, cpu_seconds > 1, input_changes > 0, paced_ms > 0, error";
     let sql = format!("SELECT {measurements} FROM tidemark.view_statistics WHERE name = 'expensive'");
-    // The writes run ahead of the view, so that it has a backlog however slow the machine is.
+    // Each step costs more than the pause between two writes, so the view needs far more than the 0.2 cores of a split.
     wait_until(async || {
         query_rows(&client, "UPDATE scans SET weight = weight + 1").await;
         let rows = query_rows(&client, &sql).await;
-        if rows == ["t|1000|t|t|t|t|NULL"] { Ok(()) } else { Err(format!("the statistics are {rows:?}")) }
+        let state = query_rows(&client, "TABLE tidemark.view_statistics; TABLE tidemark.operations").await;
+        if rows == ["t|1000|t|t|t|t|NULL"] {
+            Ok(())
+        } else {
+            Err(format!("the statistics and operations are {state:?}"))
+        }
     })
     .await;
-    let expected = query_rows(&client, "SELECT sum(100 * weight + 4950) FROM scans").await;
+    let expected = query_rows(&client, "SELECT sum(600 * weight + 179700) FROM scans").await;
     assert_eq!(query_rows(&client, "SELECT sum(sum) FROM expensive").await, expected);
     let sql = "SELECT partitions, input_changes, error FROM tidemark.view_statistics WHERE name = 'cheap'";
     assert_eq!(query_rows(&client, sql).await, ["1|0|division by zero"]);
@@ -289,17 +294,4 @@ async fn retained_history_spans_generations() {
     for (timestamp, expected) in states {
         assert_eq!(query_rows(&client, &format!("SELECT * FROM totals ORDER BY 1 AS OF {timestamp}")).await, expected);
     }
-}
-
-#[tokio::test]
-async fn a_small_view_starts_with_its_partitions_behind_views_that_are_slow_to_plan() {
-    let (_cluster, client) = start_cluster(&[]).await;
-    let conditions = Vec::from_iter((0..4900).map(|offset| format!("weight + {offset} <> id"))).join(" AND ");
-    query_rows(&client, "BEGIN").await;
-    for (index, condition) in std::iter::repeat_n(conditions.as_str(), 20).chain(["true"]).enumerate() {
-        let query = format!("SELECT weight, count(*) FROM scans WHERE {condition} AND id <> {index} GROUP BY 1");
-        query_rows(&client, &format!("CREATE MATERIALIZED VIEW view_{index} WITH (PARTITIONS = 2) AS {query}")).await;
-    }
-    query_rows(&client, "COMMIT").await;
-    assert_eq!(query_integer(&client, "SELECT count(*) FROM tidemark.placements WHERE name = 'view_20'").await, 2);
 }

@@ -122,6 +122,9 @@ impl<'a> Budget<'a> {
 
     /// Returns whether the cores with `usage` have time for the part of `operation` that is `needed` of them.
     fn has_cpu_time(&self, operation: &Operation, needed: Demand, usage: &CoreUsage) -> bool {
+        if needed.replaced_millicores > 0 && needed.snapshot_cpu_us + needed.steady_millicores == 0 {
+            return true;
+        }
         let charged = get_demand(&self.charged.core_groups, usage.core_group);
         let usable_millicores = usage.max_millicores * MAX_UTILIZATION_PERCENT / 100;
         let used_millicores = usage.used_millicores + charged.steady_millicores;
@@ -129,8 +132,9 @@ impl<'a> Budget<'a> {
         // relieves. Unlike spare cores, that does not depend on the write rate, which a limit may have just halved. It need
         // not fit whole, because half of the cores are a gain already, and the old generation is removed at the switch.
         let added_millicores = needed.steady_millicores.min(usage.max_millicores / 2);
+        let is_relieved = 4 * added_millicores <= 3 * needed.replaced_millicores;
         if let Some(max_percent) = operation.bottleneck_percent.map(|percent| percent.min(MAX_OVERLOAD_PERCENT))
-            && added_millicores > needed.replaced_millicores
+            && !is_relieved
             && used_millicores + added_millicores
                 > usage.max_millicores * max_percent / 100 + needed.replaced_millicores
         {

@@ -1,7 +1,7 @@
 //! A command is bounded in size, and building it plans nothing.
 
 use super::*;
-use crate::stage_planning::{PlanRequest, list_ddl_requests};
+use crate::stage_planning::{PlanRequest, StagePlanner, list_ddl_requests};
 
 impl Harness {
     pub(super) fn list_ddl_requests(&self, operations: &[tidemark_catalog::CatalogOp]) -> Vec<PlanRequest> {
@@ -106,4 +106,27 @@ fn concurrent_ddl_is_spread_over_commands_and_a_full_catalog_can_only_shrink() {
     assert_eq!(find_refusal(&mut harness, &format_definition(32)).as_deref(), Some("54000"));
     assert_eq!(find_refusal(&mut harness, "DROP VIEW v7"), None);
     assert_eq!(find_refusal(&mut harness, &format_definition(32)), None);
+}
+
+#[tokio::test]
+async fn a_small_view_is_planned_before_and_beside_a_large_one() {
+    static LARGE_VIEW_BARRIER: std::sync::Barrier = std::sync::Barrier::new(2);
+    let harness = start_with_table();
+    let large =
+        DEFINITION.replace("docks", "large").replace("GROUP", &format!("WHERE note = '{}' GROUP", "x".repeat(1 << 16)));
+    let operations = [large.as_str(), DEFINITION].map(|sql| match harness.bind_ddl(sql) {
+        ChangeRequest::ExecuteDdl(operations) => operations,
+        _ => unreachable!(),
+    });
+    let Ok([small, large]) = <[_; 2]>::try_from(harness.list_ddl_requests(&operations.concat())) else {
+        panic!("expected two requests")
+    };
+    assert_eq!(small.item.name.item, "docks");
+    let planner =
+        StagePlanner::new(|_, item, _| (item.name.item == "large").then(|| LARGE_VIEW_BARRIER.wait()).and(None));
+    let plan_small_view = async {
+        planner.plan_view(small).await;
+        LARGE_VIEW_BARRIER.wait();
+    };
+    tokio::join!(biased; planner.plan_view(large), plan_small_view);
 }

@@ -1,5 +1,7 @@
 //! The order and the admission of operations, with reported capacities and sizes.
 
+use std::sync::Arc;
+
 use tidemark_protocol::load::PartitionSize;
 use tidemark_protocol::operation::{Cause, OperationDescription, WaitReason};
 use tidemark_repr::PartitionId;
@@ -189,6 +191,24 @@ fn a_replica_in_an_endless_step_leaves_once_it_has_no_held_time() {
     for (duration_ms, expected) in [(55_000, 1), (10_000, 0)] {
         harness.run_with_loads(duration_ms, |_, id, _| build_load(id, 0));
         assert_eq!(harness.count_replicas([node]), [expected]);
+    }
+}
+
+#[test]
+fn workers_that_share_two_cores_split_a_saturated_view_only_if_the_second_core_is_free() {
+    for (used_millicores, expected) in [(600, true), (1_800, false)] {
+        let (mut harness, workers) = start_with_views(6, &["docks"]);
+        let (partition, node) = *harness.list_replicas().first().unwrap();
+        let mut metadata = tidemark_catalog::metadata::Metadata::clone(&harness.state.metadata);
+        for worker in workers {
+            Arc::make_mut(Arc::make_mut(&mut metadata.nodes).get_mut(&worker).unwrap()).address =
+                format!("shared:{}", worker.0);
+            harness.capacities.insert(worker, build_capacity(0b11, if worker == node { used_millicores } else { 0 }));
+        }
+        harness.state.metadata = metadata.into();
+        harness.send_report(node, Report::Utilizations([(partition, 100)].into()));
+        harness.run_with_loads(5_000, |_, id, count| build_load(id, 500 / count));
+        assert_eq!(harness.get_layout("docks").get_current().get_range_count() > 1, expected);
     }
 }
 

@@ -367,9 +367,7 @@ impl Placer<'_> {
         for range in list_ranges(item, layout, layout.get_current(), self.reports) {
             for node in range.get_replicas() {
                 // However much an overloaded range needs, it has had one thread.
-                demands
-                    .entry(*node)
-                    .and_modify(|demand| demand.replaced_millicores += range.required.millicores.min(1000));
+                demands.entry(*node).or_default().replaced_millicores += range.required.millicores.min(1000);
             }
         }
         let lanes = workers.list_lanes(metadata, &nodes);
