@@ -89,6 +89,11 @@ detect_planted_bug() {
     grep "answered while all coordinators were paused" <<<"$report"
 }
 
+# From the ordinary binary to that of detect_planted_bug, which can speak a further protocol version.
+check_rolling_upgrade() {
+    target/debug/tidemark-checker upgrade --binary "$BINARY" --next-binary target/planted/debug/tidemark
+}
+
 # Every type of fault in one history, which is long enough for the harness's coverage checks.
 run_fault_schedule() {
     target/debug/tidemark-checker faults --binary "$BINARY" --complete --seed-count 1

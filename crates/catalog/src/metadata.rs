@@ -91,6 +91,9 @@ pub struct NodeDescriptor {
     /// Its `--zone`. It can change when the node restarts.
     #[serde(default)]
     pub zone: Option<String>,
+    /// The latest protocol version of its process, or 0 if that is below 4.
+    #[serde(default)]
+    pub max_protocol_version: u32,
 }
 
 /// Each frontend owns a range of this many process identifiers.
@@ -198,6 +201,10 @@ pub struct Metadata {
     /// The number of coordinators, voters or not. It only grows, and the first cut of this format sets it.
     #[serde(default)]
     pub coordinator_count: usize,
+    /// The protocol version that every node speaks. No record, plan or message of a later one may be stored or broadcast.
+    /// The first cut of this format sets it.
+    #[serde(default)]
+    pub cluster_version: u32,
 }
 
 /// One change to the [`Metadata`].
@@ -225,6 +232,8 @@ pub enum MetadataChange {
     SetWitnesses(WitnessSet),
     /// Records the first coordinators, or adds one.
     SetCoordinatorCount(usize),
+    /// Raises the cluster version.
+    SetClusterVersion(u32),
 }
 
 /// The changes that lead from the previous metadata version to `version`.
@@ -263,6 +272,7 @@ impl Metadata {
             }
             MetadataChange::SetServingRanges(ranges) => self.serving_ranges = Arc::new(ranges.clone()),
             MetadataChange::SetCoordinatorCount(count) => self.coordinator_count = *count,
+            MetadataChange::SetClusterVersion(version) => self.cluster_version = *version,
             MetadataChange::SetWitnesses(set) => self.witnesses = Arc::new(set.clone()),
             MetadataChange::SetLog(log, descriptor) => {
                 Arc::make_mut(&mut self.logs).insert(*log, descriptor.clone());

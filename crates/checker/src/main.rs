@@ -10,6 +10,7 @@ use anyhow::Context;
 use clap::Parser;
 use futures::StreamExt;
 use tidemark_checker::gaps::{Gaps, Probe, format_gap_table};
+use tidemark_checker::harness::local::LocalPlatform;
 use tidemark_checker::harness::planted::PLANTED_BUGS;
 use tidemark_checker::harness::saturation::run_saturated;
 use tidemark_checker::harness::schedule::{
@@ -41,6 +42,14 @@ enum Command {
         /// The number of clusters that run at once.
         #[arg(long, default_value = "4")]
         parallel: NonZeroUsize,
+    },
+    /// Check a rolling upgrade to the next protocol version, with a rollback before its activation.
+    Upgrade {
+        #[command(flatten)]
+        server: Server,
+        /// A `tidemark` executable that was built with `--features planted-bugs`, which can speak that version.
+        #[arg(long)]
+        next_binary: PathBuf,
     },
     /// Check that full CPU load causes no election and no re-placement.
     Saturate {
@@ -271,6 +280,15 @@ async fn detect_planted_bugs(
     verdicts.into_iter().try_fold(true, |has_passed, verdict| Ok(verdict? && has_passed))
 }
 
+async fn check_upgrade(server: Server, next_binary: PathBuf) -> anyhow::Result<bool> {
+    let platform = LocalPlatform { binary: server.binary.clone(), next_binary: Some(next_binary), planted_bug: None };
+    let options = RunOptions { platform: std::sync::Arc::new(platform), ..server.build_run_options(1) };
+    let fault = Fault { kind: FaultKind::RollingUpgrade, target: Target::Ingest, duration: Duration::ZERO };
+    let result = run_schedule(&options, &[vec![fault]]).await?;
+    print!("{}\n{result}", format_longest_gaps(&result.steps));
+    Ok(result.report.violations.is_empty())
+}
+
 #[tokio::main]
 async fn main() -> anyhow::Result<ExitCode> {
     let has_passed = match Command::parse() {
@@ -280,6 +298,7 @@ async fn main() -> anyhow::Result<ExitCode> {
         Command::Planted { server, planted_binary, bug, parallel } => {
             detect_planted_bugs(server, planted_binary, bug, parallel).await?
         }
+        Command::Upgrade { server, next_binary } => check_upgrade(server, next_binary).await?,
         Command::Saturate { server, duration } => {
             let result = run_saturated(&server.build_run_options(1), duration).await?;
             let rows = result.steps.iter().map(|(_, gaps)| ("Saturated".into(), *gaps));

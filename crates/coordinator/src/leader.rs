@@ -266,6 +266,7 @@ impl Leader {
         let mut draft = MetadataDraft::new(&state.metadata, state.last_node_id, time.timestamp);
         let min_catalog_version = state.metadata.catalog.get_last_invalidation_version();
         let is_upgraded = self.upgrade.push_step(&mut draft, &mut command);
+        draft.push_changes(crate::cluster_version::plan_first_version(&state.metadata));
         self.admission.start_command();
         let logs = self.cut_builder.build_advances(time.timestamp, min_catalog_version, |decision| {
             let operations = &decision.dependencies.operations;

@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod backpressure;
+mod cluster_version;
 mod config;
 mod copies;
 mod ddl_admission;

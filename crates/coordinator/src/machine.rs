@@ -6,6 +6,7 @@ use parking_lot::RwLock;
 use tidemark_consensus::StateMachine;
 use tidemark_repr::LogPosition;
 
+use crate::cluster_version::adopt_version;
 use crate::state::State;
 use crate::stored::decode_command;
 
@@ -27,7 +28,11 @@ impl StateMachine for SharedState {
     type Output = bool;
 
     fn apply_command(&mut self, position: LogPosition, command: &[u8]) -> bool {
-        let result = decode_command(command).and_then(|command| self.state.write().apply_command(&command));
+        let result = decode_command(command).and_then(|command| {
+            let mut state = self.state.write();
+            let is_applied = state.apply_command(&command)?;
+            adopt_version(&state.metadata).map(|()| is_applied)
+        });
         exit_on_divergence(result, format_args!("apply the command at index {}", position.index))
     }
 
@@ -36,7 +41,9 @@ impl StateMachine for SharedState {
     }
 
     fn restore_snapshot(&mut self, snapshot: &[u8]) -> anyhow::Result<()> {
-        *self.state.write() = State::decode(snapshot)?;
+        let state = State::decode(snapshot)?;
+        adopt_version(&state.metadata)?;
+        *self.state.write() = state;
         Ok(())
     }
 }

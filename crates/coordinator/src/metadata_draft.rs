@@ -10,6 +10,7 @@ use tidemark_protocol::control::Registration;
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_timeline::LostCuts;
 
+use crate::cluster_version::plan_activation;
 use crate::drains::{check_drain, discard_history};
 
 /// Lower identifiers are reserved for coordinators.
@@ -26,6 +27,7 @@ pub(crate) enum ChangeRequest {
     DiscardHistory(String),
     RecordLostCut { name: String, seen: Timestamp },
     ResetWitnesses,
+    ActivateVersion(u32),
 }
 
 /// The next metadata version, and the changes that lead to it.
@@ -88,6 +90,9 @@ impl MetadataDraft {
             ChangeRequest::DiscardHistory(name) => {
                 discard_history(&self.metadata, self.require_node(&name)?).map(|changes| self.push_changes(changes))
             }
+            ChangeRequest::ActivateVersion(version) => {
+                plan_activation(&self.metadata, version).map(|change| self.push_changes(change))
+            }
             ChangeRequest::ResetWitnesses => self.try_push_change(reset_witnesses(&self.metadata)?),
             ChangeRequest::Drain(name) => {
                 let node = self.require_node(&name)?;
@@ -107,7 +112,11 @@ impl MetadataDraft {
     }
 
     fn register_node(&mut self, registration: Registration) -> SqlResult<()> {
-        let Registration { name, role, address, coordinator_index, cluster, is_draining, zone } = registration;
+        let Registration { name, role, address, coordinator_index, cluster, is_draining, zone, versions } =
+            registration;
+        versions
+            .check_cluster_version(self.metadata.cluster_version)
+            .map_err(|error| SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, error.to_string()))?;
         let existing = self.metadata.find_node(&name).cloned();
         let is_same_node =
             |node: &NodeDescriptor| node.role == role && coordinator_index.is_none_or(|index| index == node.id.0);
@@ -148,6 +157,7 @@ impl MetadataDraft {
             lost_cut: None,
             process_id_range,
             zone,
+            max_protocol_version: versions.max,
         }))
     }
 
@@ -174,7 +184,7 @@ mod tests {
 
     #[test]
     fn frontends_keep_distinct_process_id_ranges_after_any_number_of_registrations() {
-        let mut metadata = Metadata::default();
+        let mut metadata = Metadata { cluster_version: tidemark_runtime::PROTOCOL_VERSION, ..Metadata::default() };
         let mut register_frontend = |name: &str, last_node_id| {
             let mut draft = MetadataDraft::new(&metadata, last_node_id, 1);
             let registration = Registration::new(name, Role::Frontend, "");

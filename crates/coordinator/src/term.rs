@@ -307,6 +307,9 @@ impl LeaderTerm {
             ControlRequest::ResetWitnesses(request_id) => {
                 self.change_metadata(request_id, ChangeRequest::ResetWitnesses).await
             }
+            ControlRequest::ActivateVersion { request_id, version } => {
+                self.change_metadata(request_id, ChangeRequest::ActivateVersion(version)).await
+            }
             ControlRequest::AdvanceTimeline(timestamp) => self.advance_timeline(timestamp).await,
             ControlRequest::ProbeAddress(address) => {
                 let client = RpcClient::<(), NodeHealth>::new(&self.coordinator.network, &address, Service::Health);

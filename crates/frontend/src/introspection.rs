@@ -167,6 +167,7 @@ impl RelationBuilder<'_> {
                 ("is_leader", Datum::Bool(node.id == description.leader || led_log_count > 0)),
                 ("memory_bytes", convert_integer(memory_bytes)),
                 ("address", Datum::Text(&node.address)),
+                ("protocol_version", Datum::Int(node.max_protocol_version.into())),
                 ("zone", node.zone.as_deref().map_or(Datum::Null, Datum::Text)),
             ]);
         }

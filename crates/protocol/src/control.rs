@@ -8,6 +8,7 @@ use tidemark_catalog::copy_selection::CopyDemands;
 use tidemark_catalog::metadata::{Metadata, MetadataUpdate, Role};
 use tidemark_catalog::{CatalogDependencies, CatalogOp};
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, SqlResult, Timestamp};
+use tidemark_runtime::VersionRange;
 use tidemark_timeline::{
     Compaction, Cut, CutHistory, FeedItem, FeedOrigin, FrontierReport, FrontierSummary, Hold, Lineage, LogHead,
     OracleValue, Pace,
@@ -184,13 +185,24 @@ pub struct Registration {
     pub is_draining: bool,
     /// The failure domain above its host.
     pub zone: Option<String>,
+    /// The protocol versions of its process.
+    pub versions: VersionRange,
 }
 
 impl Registration {
     /// Returns the registration of a node without any of the optional properties.
     pub fn new(name: impl Into<String>, role: Role, address: impl Into<String>) -> Self {
         let (name, address) = (name.into(), address.into());
-        Self { name, role, address, coordinator_index: None, cluster: None, is_draining: false, zone: None }
+        Self {
+            name,
+            role,
+            address,
+            coordinator_index: None,
+            cluster: None,
+            is_draining: false,
+            zone: None,
+            versions: VersionRange::get_own(),
+        }
     }
 }
 
@@ -283,6 +295,13 @@ pub enum ControlRequest {
     ResetWitnesses(RequestId),
     /// Reports a node's writes, and returns its limits.
     FetchWriteLimits(WriteUsage),
+    /// Raises the cluster version.
+    ActivateVersion {
+        /// Identifies the request among its retries.
+        request_id: RequestId,
+        /// The new version.
+        version: u32,
+    },
 }
 
 /// The answer to a [`ControlRequest`].

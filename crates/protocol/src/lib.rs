@@ -2,7 +2,8 @@
 //!
 //! They are encoded by position, so the order of fields and variants is part of the protocol. `tests/golden` has the
 //! bytes of each message under the current [`PROTOCOL_VERSION`](tidemark_runtime::PROTOCOL_VERSION). Once that version
-//! is released, a change to any of them needs a new one.
+//! is released, a change to any of them needs a new one, and a new field needs
+//! [`AddedIn`](tidemark_runtime::AddedIn).
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 

@@ -69,6 +69,8 @@ pub struct IdentityResponse {
     pub lineage: Lineage,
     /// The coordinators' addresses before the deployment got an identity, if its directory knows them.
     pub former_addresses: Vec<String>,
+    /// The cluster version as far as it knows. A build that does not speak it could not decode the feed.
+    pub cluster_version: Option<u32>,
 }
 
 /// The list of a coordinator, with its own index.

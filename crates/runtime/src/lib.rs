@@ -51,8 +51,11 @@ pub use process::ProcessLocal;
 pub use signals::{StopSignals, ignore_file_size_signal};
 pub use task::spawn;
 pub use thread_priority::ThreadPriority;
+#[cfg(feature = "next-protocol")]
+pub use transport::enable_next_protocol;
 pub use transport::{
-    Connection, DeferredWrites, Frame, KnownEpochs, Listener, MIN_PROTOCOL_VERSION, Message, Network, NetworkConfig,
-    NodeCredentials, PROTOCOL_VERSION, RESULTS_VERSION, Receiver, RpcClient, RpcError, RpcPool, Sender, Service,
-    TrustedUsers, batch_writes, create_crypto_provider, format_results_version, serve_requests,
+    AddedIn, Connection, DeferredWrites, Frame, KnownEpochs, Listener, MIN_PROTOCOL_VERSION, Message, Network,
+    NetworkConfig, NodeCredentials, PROTOCOL_VERSION, RESULTS_VERSION, Receiver, RpcClient, RpcError, RpcPool, Sender,
+    Service, TrustedUsers, VersionRange, batch_writes, create_crypto_provider, format_results_version,
+    get_cluster_version, record_cluster_version, serve_requests,
 };

@@ -27,6 +27,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     types.extend([ClusterPowerLoss, Restore, Fork, DelayedOracleRequests].map(|kind| (kind, CoordinatorLeader)));
     types.extend([CoordinatorLeader, Ingest, ReplicatedCompute, Frontend, Serving].map(|target| (Burst, target)));
     types.extend([(EmptyFullDisk, Ingest), (ScarceMemory, Ingest)]);
+    types.extend([CoordinatorLeader, Ingest, Frontend].map(|target| (RollingUpgrade, target)));
     types.extend([(StalledPublication, CoordinatorLeader), (PausedCommit, Frontend)]);
     types.extend([CoordinatorFollower, Ingest].map(|target| (StartOnFullDisk, target)));
     types
@@ -79,6 +80,9 @@ pub fn generate_schedule(topology: Topology) -> Vec<Step> {
     types.retain(|&(kind, target)| count_required_nodes(kind, target) <= count_nodes(topology, target));
     let needs_followers = |kind, target| kind == ZoneLoss || (kind == CoordinatorPartition && target != Ingest);
     types.retain(|&(kind, target)| !needs_followers(kind, target) || topology.coordinator_count >= MIN_REDUNDANT_COUNT);
+    let is_redundant = topology.coordinator_count.min(topology.ingest_count) >= MIN_REDUNDANT_COUNT;
+    // With spare workers, it would take over a hundred restarts.
+    types.retain(|(kind, _)| *kind != RollingUpgrade || (is_redundant && topology.spare_count == 0));
     let kinds: BTreeSet<FaultKind> = types.iter().map(|(kind, _)| *kind).collect();
     let mut first_kinds = kinds.iter().copied().sample(&mut random, rand::random_range(KIND_COUNTS));
     // A burst tries the most interleavings per CPU second.

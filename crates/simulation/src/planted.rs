@@ -17,6 +17,8 @@ const OUTAGE_BUGS: &[&str] = &[
     "unreachable-leader-stays",
     "log-stays-in-shared-zone",
     "missing-detour",
+    "early-activation",
+    "frame-of-inactive-version",
     "impaired-coordinator-leads",
     "both-lanes-disturbed",
     "permanent-write-limit",
@@ -30,6 +32,8 @@ const OUTAGE_BUGS: &[&str] = &[
 const DISABLED_FIXES: &[PlantedBug] = &[
     PlantedBug { name: "both-lanes-disturbed", faults: &[(Repartition, Frontend); 3] },
     PlantedBug { name: "log-stays-in-shared-zone", faults: &[(ZoneLoss, Ingest); 3] },
+    PlantedBug { name: "early-activation", faults: &[(RollingUpgrade, CoordinatorLeader)] },
+    PlantedBug { name: "frame-of-inactive-version", faults: &[(RollingUpgrade, Ingest)] },
     PlantedBug { name: "missing-detour", faults: &[(CoordinatorPartition, Frontend)] },
     PlantedBug { name: "impaired-coordinator-leads", faults: &[(SlowNetwork, CoordinatorLeader)] },
     PlantedBug { name: "unchecked-incarnation", faults: &[(DuplicateOfPausedProcess, Ingest)] },

@@ -65,7 +65,7 @@ fn build_stalls((probability, max_ms): (f64, u64)) -> Stalls {
 fn needs_disk_space(fault: &Fault, seed: u64) -> bool {
     use FaultKind::*;
     match fault.kind {
-        Replacement | WitnessReplacement | ZoneLoss | Restore | Fork => true,
+        Replacement | WitnessReplacement | ZoneLoss | RollingUpgrade | Restore | Fork => true,
         // An ingest worker is ready only with its archives. Even seeds check the rest of its readiness.
         CorruptLog | CorruptCheckpoint | DuplicateProcess | DuplicateOfPausedProcess | ForeignDirectory => {
             fault.target == Target::Ingest && !seed.is_multiple_of(2)

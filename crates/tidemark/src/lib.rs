@@ -26,6 +26,7 @@ mod status;
 mod terminal;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the simulator does not run it")]
 mod up;
+mod versions;
 mod witnesses;
 
 use clap::Parser;
@@ -60,6 +61,8 @@ enum Command {
     /// Resume after the loss of most witnesses' disks. If the coordinators' directories are not
     /// current, acknowledged changes can be lost.
     ResetWitnesses(deployment::TargetOptions),
+    /// End a rolling upgrade. Afterwards no node can return to the earlier release.
+    ActivateVersion(versions::ActivationOptions),
     /// Copy the catalog and all tables at one timestamp to a directory.
     Backup(backup::BackupOptions),
     /// Load a backup into a running, empty deployment.
@@ -80,6 +83,10 @@ fn run_async(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<(
 /// Runs the command line `arguments`, which start with the name of the program. The thread needs the stack of
 /// [`run_with_large_stack`].
 pub fn run_command(arguments: impl IntoIterator<Item = std::ffi::OsString>) -> anyhow::Result<()> {
+    #[cfg(feature = "planted-bugs")]
+    let arguments = arguments
+        .into_iter()
+        .filter(|argument| (argument == "--next-protocol").then(tidemark_runtime::enable_next_protocol).is_none());
     match Command::parse_from(arguments) {
         Command::Demo(options) => run_async(bench::run_demo(*options)),
         Command::Bench(command) => run_async(bench::run_bench(*command)),
@@ -90,6 +97,7 @@ pub fn run_command(arguments: impl IntoIterator<Item = std::ffi::OsString>) -> a
         Command::Logs(target) => run_async(logs::print_logs(target)),
         Command::ForceRejoin(options) => run_async(logs::force_rejoin(options)),
         Command::ResetWitnesses(target) => run_async(witnesses::reset_witnesses(target)),
+        Command::ActivateVersion(options) => run_async(versions::activate_version(options)),
         Command::Backup(options) => run_async(backup::create_backup(options)),
         Command::Restore(options) => run_async(backup::restore_backup(options)),
         Command::ConfirmPasswords(options) => run_async(passwords::confirm_passwords(options)),

@@ -19,6 +19,7 @@ pub async fn print_status(target: TargetOptions) -> anyhow::Result<()> {
     let description = control.describe_cluster().await?;
     let metadata = control.get_metadata();
     println!("Read timestamp {}, {} materialized views", description.published, metadata.layouts.len());
+    println!("{}", crate::versions::describe_versions(&metadata));
     print_witnesses(&metadata, &description);
     let node_header = ["name", "role", "cluster", "status", "address", "replicas", "memory", "leads"];
     print_table("Nodes", &node_header, list_nodes(&metadata, &description));

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::RunOptions;
 use super::network::{HTTP_PORT, Link, NODE_PORT, PROXY_PORT, SQL_PORT};
-use super::platform::{Network, Platform, Process, ProcessSpec};
+use super::platform::{NEXT_BUILD_FLAG, Network, Platform, Process, ProcessSpec};
 use super::topology::{LANE_COUNT, Topology};
 use crate::workload::{Frontends, RECOVERY_TIMEOUT};
 
@@ -56,6 +56,8 @@ pub struct Cluster {
     founder_count: usize,
     /// Whether the coordinators list all of `topology`.
     has_grown: AtomicBool,
+    /// Whether each node starts with the next build.
+    upgraded_nodes: Mutex<Vec<bool>>,
     pub topology: Topology,
     pub platform: Arc<dyn Platform>,
     pub network: Box<dyn Network>,
@@ -77,6 +79,7 @@ impl Cluster {
         let mut cluster = Self {
             founder_count,
             has_grown: AtomicBool::new(false),
+            upgraded_nodes: Mutex::new(vec![options.starts_upgraded; topology.list_nodes().len()]),
             options: options.clone(),
             directory: directory.into(),
             processes: topology.list_nodes().map(|_| Mutex::default()).collect(),
@@ -112,7 +115,12 @@ impl Cluster {
             let copy = directory.join(self.topology.get_node_name(node));
             self.platform.copy_directory(&self.get_data_directory(node), &copy)?;
         }
-        Self::start(&self.options, directory, self.topology).await
+        Self::start(
+            &RunOptions { starts_upgraded: self.has_upgraded_node(), ..self.options.clone() },
+            directory,
+            self.topology,
+        )
+        .await
     }
 
     /// Starts another deployment with the same flags, in `directory`.
@@ -133,6 +141,19 @@ impl Cluster {
     /// Appends them to the `--coordinators` of each coordinator that starts from now on.
     pub fn append_future_coordinators(&self) {
         self.has_grown.store(true, Ordering::Relaxed);
+    }
+
+    /// Selects the build of the next processes of `node`.
+    pub fn set_upgraded(&self, node: usize, is_upgraded: bool) {
+        self.upgraded_nodes.lock()[node] = is_upgraded;
+    }
+
+    pub fn is_upgraded(&self, node: usize) -> bool {
+        self.upgraded_nodes.lock()[node]
+    }
+
+    pub fn has_upgraded_node(&self) -> bool {
+        self.upgraded_nodes.lock().contains(&true)
     }
 
     pub fn get_frontends(&self) -> anyhow::Result<Frontends> {
@@ -225,6 +246,7 @@ impl Cluster {
             arguments.extend(options.history_budget_bytes.map(|limit| format!("--history-budget-bytes={limit}")));
             arguments.extend(options.history_quota_bytes.map(|limit| format!("--history-quota-bytes={limit}")));
         }
+        arguments.extend(self.is_upgraded(node).then(|| NEXT_BUILD_FLAG.into()));
         arguments.extend(options.should_initialize.then(|| "--initialize".into()));
         arguments
     }
@@ -246,10 +268,19 @@ impl Cluster {
         let process = self.platform.spawn_process(ProcessSpec {
             name: arguments[0].into(),
             ip: Ipv4Addr::LOCALHOST.into(),
-            arguments: arguments.iter().map(|argument| (*argument).into()).chain([address]).collect(),
+            arguments: arguments
+                .iter()
+                .map(|argument| (*argument).into())
+                .chain([address])
+                .chain(self.has_upgraded_node().then(|| NEXT_BUILD_FLAG.into()))
+                .collect(),
             log_path: log_path.clone(),
         })?;
         let status = tokio::time::timeout(RECOVERY_TIMEOUT, process.wait_for_exit()).await;
+        if status != Ok(Some(0)) {
+            // The error reaches the log through a pipe, possibly after the exit.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
         let log = self.platform.read_file(&log_path).unwrap_or_default();
         ensure!(status == Ok(Some(0)), "{arguments:?} ended with {status:?}: {}", String::from_utf8_lossy(&log));
         Ok(())

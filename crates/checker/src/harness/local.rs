@@ -14,13 +14,15 @@ use futures::future::{BoxFuture, Shared};
 use tokio::process::Command;
 
 use super::network::ProxyNetwork;
-use super::platform::{Network, Platform, Process, ProcessSpec};
+use super::platform::{NEXT_BUILD_FLAG, Network, Platform, Process, ProcessSpec};
 use crate::workload::{Dialer, Socket};
 
 /// Runs an executable.
 pub struct LocalPlatform {
     /// The `tidemark` executable.
     pub binary: PathBuf,
+    /// The executable of the next build, which needs the `planted-bugs` feature.
+    pub next_binary: Option<PathBuf>,
     /// The bug to activate in a build with the `planted-bugs` feature.
     pub planted_bug: Option<&'static str>,
 }
@@ -41,11 +43,13 @@ fn open_log(path: &Path) -> io::Result<fs::File> {
 
 impl Platform for LocalPlatform {
     fn spawn_process(&self, spec: ProcessSpec) -> anyhow::Result<Arc<dyn Process>> {
-        ensure!(self.binary.is_file(), "the executable {} does not exist", self.binary.display());
+        let is_next_build = spec.arguments.iter().any(|argument| argument == NEXT_BUILD_FLAG);
+        let binary = self.next_binary.as_ref().filter(|_| is_next_build).unwrap_or(&self.binary);
+        ensure!(binary.is_file(), "the executable {} does not exist", binary.display());
         // In the caller's process group, a paused node would get SIGHUP when the shell exits. Both wrappers keep the
         // process id. A `pre_exec` hook would need `fork`, which stalls all sessions while it maps a large history.
         let mut command = Command::new("setsid");
-        command.args(["setpriv", "--pdeathsig=KILL", "--"]).arg(&self.binary).args(spec.arguments);
+        command.args(["setpriv", "--pdeathsig=KILL", "--"]).arg(binary).args(spec.arguments);
         command.envs(self.planted_bug.map(|name| ("TIDEMARK_PLANTED_BUG", name)));
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true);
         let mut child = command.spawn().context("cannot start setsid, which is part of util-linux")?;

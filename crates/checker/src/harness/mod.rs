@@ -60,12 +60,14 @@ pub struct RunOptions {
     pub has_space_for_archives: bool,
     /// Keeps the logs and data of a passing run too.
     pub should_keep_files: bool,
+    /// Whether the nodes start with the next build, as those of a copy of an upgraded deployment must.
+    pub starts_upgraded: bool,
 }
 
 impl RunOptions {
     /// Returns the defaults for local processes of the executable `binary`.
     pub fn new(binary: impl Into<PathBuf>, seed: u64) -> Self {
-        Self::for_platform(LocalPlatform { binary: binary.into(), planted_bug: None }, seed)
+        Self::for_platform(LocalPlatform { binary: binary.into(), next_binary: None, planted_bug: None }, seed)
     }
 
     /// Returns the defaults for `platform`.
@@ -82,6 +84,7 @@ impl RunOptions {
             exceeds_history_budget: false,
             has_space_for_archives: true,
             should_keep_files: false,
+            starts_upgraded: false,
         }
     }
 }

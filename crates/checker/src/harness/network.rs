@@ -138,12 +138,13 @@ async fn serve_proxy(
 ) {
     let mut connections = JoinSet::new();
     while let Ok((stream, SocketAddr::V4(source))) = listener.accept().await {
-        // A connection from outside the subnet would be attributed to the wrong node, so it is closed.
-        let [_, subnet @ .., host] = source.ip().octets();
-        if subnet != own_subnet {
-            continue;
-        }
-        let dialer = usize::from(host.wrapping_sub(1));
+        let dialer = match source.ip().octets() {
+            [_, subnet @ .., host] if subnet == own_subnet => usize::from(host.wrapping_sub(1)),
+            // An operator's tool, whose links have no faults.
+            [127, 0, 0, 1] => usize::MAX,
+            // Any other connection would be attributed to the wrong node, so it is closed.
+            _ => continue,
+        };
         connections.spawn(forward_connection(
             stream,
             (dialer, node),

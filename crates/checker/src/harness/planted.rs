@@ -69,8 +69,10 @@ impl PlantedBug {
     /// Runs the bug's faults with the bug selected, and returns the first wrong answer. A loss of
     /// availability does not count as one.
     pub async fn find_violation(self, binary: &Path) -> anyhow::Result<Option<Violation>> {
-        let mut options =
-            RunOptions::for_platform(LocalPlatform { binary: binary.into(), planted_bug: Some(self.name) }, 1);
+        let mut options = RunOptions::for_platform(
+            LocalPlatform { binary: binary.into(), next_binary: None, planted_bug: Some(self.name) },
+            1,
+        );
         options.workload.retains_errors = false;
         let result = run_schedule(&options, &self.build_schedule()).await?;
         let mut violations = result.report.violations.iter();

@@ -10,6 +10,9 @@ use futures::future::BoxFuture;
 use super::network::{Condition, Link};
 use crate::workload::Dialer;
 
+/// The argument that selects the next build, which speaks one more protocol version.
+pub const NEXT_BUILD_FLAG: &str = "--next-protocol";
+
 /// One run of the `tidemark` command.
 pub struct ProcessSpec {
     /// The name of the node or the tool.

@@ -140,6 +140,10 @@ pub enum FaultKind {
     /// Three coordinators become five, unseen by one frontend. Service must continue while two of the first are cut off with
     /// that frontend. It must be the first fault of its schedule, and no seeded one has it.
     CoordinatorGrowth,
+    /// Half of the nodes restart in turn with the next protocol version, and return to the old one. Then all do the first, and
+    /// the version is activated. No read on another frontend may fail. It needs a second build, so no seeded schedule has it.
+    #[value(skip)]
+    RollingUpgrade,
     /// Once no zone is indispensable, all nodes in the node's zone are killed or cut off. Every log must accept writes, and
     /// a replicated view must answer, before they return.
     ZoneLoss,

@@ -356,6 +356,11 @@ impl ControlClient {
         Ok(get_cut_timestamp(value))
     }
 
+    /// Raises the cluster version to `version`, which every node must speak.
+    pub async fn activate_version(&self, version: u32) -> SqlResult<Timestamp> {
+        self.change_metadata(None, |request_id| ControlRequest::ActivateVersion { request_id, version }).await
+    }
+
     /// Makes all later cuts greater than `timestamp`, and returns the timestamp of a published one.
     pub async fn advance_timeline(&self, timestamp: Timestamp) -> SqlResult<Timestamp> {
         self.change_metadata(None, |_| ControlRequest::AdvanceTimeline(timestamp)).await

@@ -122,6 +122,7 @@ impl Feed {
     }
 
     fn set_metadata(&self, metadata: Arc<Metadata>) {
+        tidemark_runtime::record_cluster_version(metadata.cluster_version);
         if let Some((id, incarnation)) = &mut *self.own_incarnation.lock()
             && let Some(node) = metadata.get_node(*id)
         {

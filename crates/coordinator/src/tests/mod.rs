@@ -8,6 +8,7 @@ mod log_balance;
 mod log_membership;
 mod reconciler;
 mod requests;
+mod versions;
 mod witnesses;
 mod worker_memory;
 mod zones;
@@ -417,15 +418,7 @@ fn no_cut_after_a_registration_names_a_head_of_the_earlier_process() {
     let head = Report::LogHead(LogHead { log: LogId(0), position: build_position(7), tables: Vec::new() });
     let report =
         NodeReport { node, sequence: (harness.state.metadata.nodes[&node].incarnation, 1 << 20), report: head };
-    let registration = Registration {
-        name: "a".into(),
-        role: Role::Ingest,
-        address: "a:2".into(),
-        coordinator_index: None,
-        cluster: None,
-        zone: None,
-        is_draining: false,
-    };
+    let registration = Registration::new("a", Role::Ingest, "a:2");
     harness.leader.submit_request(
         harness.build_request_id(u128::MAX),
         ChangeRequest::Register(registration),

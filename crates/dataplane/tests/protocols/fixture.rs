@@ -130,6 +130,7 @@ impl Deployment {
             lost_cut: None,
             process_id_range: None,
             zone: None,
+            max_protocol_version: 0,
             status: NodeStatus::Up,
             is_draining: false,
             lane: None,

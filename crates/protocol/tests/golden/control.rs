@@ -69,6 +69,7 @@ fn build_operations() -> Vec<CatalogOp> {
 
 fn list_metadata_changes() -> Vec<MetadataChange> {
     let node = NodeDescriptor {
+        max_protocol_version: 9,
         id: NODE,
         name: "n".into(),
         role: Role::Compute,
@@ -231,6 +232,7 @@ fn feed_messages_keep_their_bytes() {
 #[test]
 fn control_messages_keep_their_bytes() {
     let registration = Registration {
+        versions: tidemark_runtime::VersionRange { min: 4, max: 5 },
         name: "n".into(),
         role: Role::Ingest,
         address: "a".into(),
@@ -276,6 +278,7 @@ fn control_messages_keep_their_bytes() {
         ControlRequest::ReportLostCut { request_id, name: "n".into(), seen: 2, is_registered: true },
         ControlRequest::ProbeAddress("a".into()),
         ControlRequest::ResetWitnesses(RequestId::new(1, 2)),
+        ControlRequest::ActivateVersion { request_id, version: 5 },
     ];
     let nodes = vec![NodeDescription {
         id: NODE,
@@ -368,6 +371,7 @@ fn node_messages_keep_their_bytes() {
         DirectoryState::Established(identity),
     ];
     let responses = states.map(|state| IdentityResponse {
+        cluster_version: Some(4),
         status: IdentityStatus { state, confirmed: Some(identity), process_nonce: 2 },
         list: CoordinatorList { addresses: vec!["a".into()], index: 3 },
         lineage: Lineage::default(),

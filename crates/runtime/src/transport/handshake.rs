@@ -4,25 +4,10 @@
 //! [`Greeting`] and of the error in [`Answer`] never change. Among the versions that one build speaks,
 //! [`Extension`] only grows at its end.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 
-use super::Service;
+use super::{MIN_PROTOCOL_VERSION, Service, VersionRange};
 use crate::DeploymentIdentity;
-
-/// The protocol versions that a build speaks, both bounds included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct VersionRange {
-    pub min: u32,
-    pub max: u32,
-}
-
-/// The latest protocol version of this build. The tests of `tidemark-protocol` pin the bytes of its messages.
-pub const PROTOCOL_VERSION: u32 = 4;
-/// The earliest protocol version of this build.
-pub const MIN_PROTOCOL_VERSION: u32 = 4;
-pub(super) const PROTOCOL_VERSIONS: VersionRange = VersionRange { min: MIN_PROTOCOL_VERSION, max: PROTOCOL_VERSION };
 
 /// A release that changes the result of any query, or what a stored plan can reveal, must raise this. Builds that differ
 /// in it refuse each other, because the replicas of a view would diverge, and an upgrade plans all views again.
@@ -31,20 +16,6 @@ pub const RESULTS_VERSION: u32 = 4;
 /// Returns a text that two builds share only if every query has the same result in both. The coordinators store it.
 pub fn format_results_version() -> String {
     format!("{RESULTS_VERSION}/{}", tidemark_repr::datetime::get_zone_database_version())
-}
-
-impl VersionRange {
-    fn find_highest_common(self, other: Self) -> Option<u32> {
-        let highest = self.max.min(other.max);
-        (highest >= self.min.max(other.min)).then_some(highest)
-    }
-}
-
-impl fmt::Display for VersionRange {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { min, max } = self;
-        if min == max { write!(formatter, "version {min}") } else { write!(formatter, "versions {min} to {max}") }
-    }
 }
 
 /// The part of a hello that every version has.

@@ -2,7 +2,7 @@
 //!
 //! A node has one listening port. Each connection belongs to one [`Service`], so bulk traffic of one
 //! service never queues in front of another's. A frame is a 32-bit little-endian length followed by
-//! a `postcard` message; an empty frame is a heartbeat. Messages of one connection arrive in order,
+//! a protocol version and a `postcard` message; an empty frame is a heartbeat. Messages of one connection arrive in order,
 //! and a connection that loses a message is closed.
 
 mod handshake;
@@ -13,16 +13,22 @@ mod request;
 mod sender;
 mod tls;
 mod turns;
+mod version;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use handshake::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, RESULTS_VERSION, format_results_version};
+pub use handshake::{RESULTS_VERSION, format_results_version};
 pub use network::{Connection, KnownEpochs, Listener, Network, NetworkConfig, TrustedUsers};
 pub use receiver::Receiver;
 pub use request::{RpcClient, RpcPool, serve_requests};
 pub use sender::{DeferredWrites, Frame, Sender, batch_writes};
 pub use tls::{NodeCredentials, create_crypto_provider};
+#[cfg(feature = "next-protocol")]
+pub use version::enable_next_protocol;
+pub use version::{
+    AddedIn, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, VersionRange, get_cluster_version, record_cluster_version,
+};
 
 /// The largest frame, and the most bytes that may wait to be written to one connection.
 const MAX_FRAME_BYTES: usize = 1 << 30;

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
-use super::handshake::{Admission, Answer, Endpoint, PROTOCOL_VERSIONS, format_results_version};
+use super::handshake::{Admission, Answer, Endpoint, format_results_version};
 use super::sender::Outbox;
 use super::{Message, NodeCredentials, Receiver, RpcError, Sender, Service};
 use crate::DeploymentIdentity;
@@ -233,7 +233,7 @@ impl Network {
 impl NetworkState {
     fn build_endpoint(&self) -> Endpoint {
         Endpoint {
-            versions: PROTOCOL_VERSIONS,
+            versions: super::VersionRange::get_own(),
             name: self.config.name.clone(),
             deployment_id: self.config.deployment_id.clone(),
             identity: self.identity.get().copied(),

@@ -52,7 +52,7 @@ impl ReceiveBuffer {
 
     /// Removes the first frame, which is complete and has `length`. A heartbeat has no message.
     pub fn decode_frame<T: DeserializeOwned>(&mut self, length: usize) -> postcard::Result<Option<T>> {
-        let decode = |body: &[u8]| postcard::from_bytes::<(u8, T)>(body).map(|(_, message)| Some(message));
+        let decode = |body: &[u8]| super::version::decode_body(body).map(Some);
         self.bytes.advance(FRAME_HEADER_BYTES);
         if length * MAX_PINNED_RATIO >= self.allocation_bytes {
             return decode_shared(&self.bytes.split_to(length).freeze(), self.allocation_bytes, decode);
@@ -78,7 +78,7 @@ mod tests {
 
     /// Passes `batch` through `buffer` in reads of 1,000 bytes. Also returns the addresses at which its frame was.
     fn transfer_batch(buffer: &mut ReceiveBuffer, batch: &RowBatch) -> (RowBatch, Range<*const u8>) {
-        let body = postcard::to_stdvec(&(0u8, batch)).unwrap();
+        let body = postcard::to_stdvec(&(crate::PROTOCOL_VERSION, batch)).unwrap();
         for chunk in [&(body.len() as u32).to_le_bytes(), &body[..]].concat().chunks(1000) {
             let bytes = buffer.reserve_frame();
             assert!(bytes.capacity() - bytes.len() >= chunk.len());

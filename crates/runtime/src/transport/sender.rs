@@ -19,6 +19,7 @@ use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use super::turns::Turns;
+use super::version::{encode_body, get_shared_version};
 use super::{FRAME_HEADER_BYTES, MAX_FRAME_BYTES, RpcError};
 use crate::pool::Priority;
 use crate::timing::HEARTBEAT_INTERVAL;
@@ -316,10 +317,10 @@ impl Drop for CloseOnDrop {
 pub struct Frame<T>(Bytes, PhantomData<fn(T)>);
 
 impl<T: Serialize> Frame<T> {
-    /// Encodes `message`.
+    /// Encodes `message` in the cluster version.
     pub fn encode(message: &T) -> Result<Self, RpcError> {
         let mut buffer = Vec::new();
-        append_frame(&mut buffer, message)?;
+        append_frame(&mut buffer, message, get_shared_version())?;
         Ok(Self(buffer.into(), PhantomData))
     }
 
@@ -329,11 +330,10 @@ impl<T: Serialize> Frame<T> {
     }
 }
 
-fn append_frame<T: Serialize>(buffer: &mut Vec<u8>, message: &T) -> Result<(), RpcError> {
+fn append_frame<T: Serialize>(buffer: &mut Vec<u8>, message: &T, version: u32) -> Result<(), RpcError> {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
-    // The leading byte keeps a zero-sized message distinct from a heartbeat.
-    if let Err(error) = postcard::to_io(&(0u8, message), &mut *buffer) {
+    if let Err(error) = encode_body(buffer, message, version) {
         buffer.truncate(start);
         return Err(RpcError::NotSent(format!("cannot encode the message: {error}")));
     }
@@ -373,7 +373,7 @@ impl<T: Serialize> Sender<T> {
 
     /// Queues `message`. A connection with more than 1 GiB queued is closed.
     pub fn send(&self, message: &T) -> Result<(), RpcError> {
-        self.enqueue(|buffer| append_frame(buffer, message))
+        self.enqueue(|buffer| append_frame(buffer, message, self.get_protocol_version()))
     }
 
     /// Queues a bulk `message` once the buffer is nearly empty, so that it delays those of [`Sender::send`] by little more

@@ -9,7 +9,8 @@ const fn declare_relation(name: &'static str, columns: &'static str) -> Definiti
 pub(super) const DEFINITIONS: &[Definition] = &[
     declare_relation(
         "tidemark.nodes",
-        "name text, role text, cluster text, status text, is_leader bool, memory_bytes int8, address text, zone text",
+        "name text, role text, cluster text, status text, is_leader bool, memory_bytes int8, address text, zone text, \
+         protocol_version int4",
     ),
     declare_relation(
         "tidemark.frontiers",

@@ -123,7 +123,7 @@ impl Injector<'_> {
     }
 
     /// Ends with the node's process gone. It is a violation unless it exited by itself with status 1.
-    async fn expect_failed_exit(&self, cause: &str) -> anyhow::Result<()> {
+    pub(super) async fn expect_failed_exit(&self, cause: &str) -> anyhow::Result<()> {
         let status = self.cluster.wait_for_exit(self.node).await?;
         if status != Some(1) {
             let description =

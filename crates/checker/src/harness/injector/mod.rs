@@ -15,6 +15,7 @@ mod paused_commit;
 mod quorum;
 mod rollback;
 mod serving;
+mod upgrade;
 mod zones;
 
 use std::cell::Cell;
@@ -282,6 +283,7 @@ impl Injector<'_> {
             FaultKind::RestartWithoutVoter => self.restart_without_voter().await?,
             FaultKind::DuplicateWithoutVoter => self.duplicate_without_voter().await?,
             FaultKind::CoordinatorGrowth => self.add_coordinators().await?,
+            FaultKind::RollingUpgrade => self.upgrade_nodes().await?,
             FaultKind::ZoneLoss => self.lose_zone().await?,
             FaultKind::WitnessReplacement => self.replace_witnesses().await?,
             FaultKind::RollbackWithoutWitnesses

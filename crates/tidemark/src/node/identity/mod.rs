@@ -240,6 +240,7 @@ impl DirectoryIdentity {
                 list: list.clone(),
                 lineage,
                 former_addresses: former_addresses.clone(),
+                cluster_version: tidemark_runtime::get_cluster_version(),
             })
         }));
     }
@@ -273,7 +274,9 @@ impl DirectoryIdentity {
         });
         let mut peer_lists = Vec::new();
         for (index, response) in futures::future::join_all(queries).await {
-            let Ok(Ok(IdentityResponse { status, list, mut lineage, former_addresses })) = response else { continue };
+            let Ok(Ok(IdentityResponse { status, list, mut lineage, former_addresses, .. })) = response else {
+                continue;
+            };
             match check_addresses(&list, addresses, index) {
                 Ok(()) => states[index] = Some(status.state),
                 // A majority shares the list of a coordinator that has confirmed, so the local list is the wrong one.
@@ -343,8 +346,12 @@ async fn fetch_confirmation(
                     status: IdentityStatus { confirmed: Some(identity), .. },
                     list,
                     former_addresses,
+                    cluster_version,
                     ..
                 }) => {
+                    // A coordinator that lags can name an earlier version, which the registration checks instead.
+                    let versions = tidemark_runtime::VersionRange::get_own();
+                    versions.check_cluster_version(cluster_version.unwrap_or(0).max(versions.min))?;
                     return check_addresses(&list, addresses, index).map(|()| (identity, former_addresses));
                 }
                 Ok(_) => format!("the coordinator at {address} waits for the others"),
