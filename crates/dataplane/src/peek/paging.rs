@@ -10,6 +10,7 @@ use tidemark_protocol::paging::{PageRequest, PageResponse};
 use tidemark_protocol::peek::{Outcome, Peek};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::memory::MemoryPart;
 use tidemark_repr::{PartitionId, RowBatch, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Sender};
@@ -20,8 +21,6 @@ use crate::host::HostState;
 
 /// The most scans of one frontend. They are not parked peeks, so that idle cursors cannot make other reads fail.
 const MAX_SCAN_COUNT: usize = 16_384;
-/// The most copied rows that the paused scans of one frontend keep, in KiB.
-const MAX_COPIED_KIB: usize = 1 << 20;
 /// A paused scan checks at this interval whether it may keep its pin.
 const PIN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A scan of a time that the indexes lack pins a later one, which has no hold. It ends if its partition has more pinned times.
@@ -32,7 +31,7 @@ pub(crate) async fn serve_paged_peeks(
     (sender, mut receiver): Connection<PageResponse, PageRequest>,
 ) {
     let (mut tasks, mut scans) = (JoinSet::new(), HashMap::default());
-    let copy_budget = Arc::new(Semaphore::new(MAX_COPIED_KIB));
+    let copy_budget = Arc::new(Semaphore::new(get_max_copied_bytes() >> 10));
     loop {
         let request = tokio::select! {
             biased;
@@ -72,10 +71,15 @@ pub(crate) async fn serve_paged_peeks(
     }
 }
 
-/// It fails instead of waiting, because the other scans may stay paused for any time.
+/// Returns the limit on the copied rows of one frontend's paused scans.
+fn get_max_copied_bytes() -> usize {
+    MemoryPart::Scans.bound_bytes(1 << 30)
+}
+
+/// `budget` counts KiB. It fails instead of waiting, because the other scans may stay paused for any time.
 fn reserve_copied_bytes(budget: &Semaphore, byte_count: usize) -> SqlResult<SemaphorePermit<'_>> {
     budget.try_acquire_many(u32::try_from(byte_count >> 10).unwrap_or(u32::MAX)).map_err(|_| {
-        let limit_bytes = MAX_COPIED_KIB << 10;
+        let limit_bytes = get_max_copied_bytes();
         let message =
             format!("the streamed scans of this frontend exceed their limit of {limit_bytes} bytes on a worker");
         SqlError::new(SqlState::OUT_OF_MEMORY, message)
