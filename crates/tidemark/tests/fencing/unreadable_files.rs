@@ -33,6 +33,9 @@ async fn a_replica_that_cannot_read_an_entry_to_apply_recovers_from_its_peers() 
     /// Exceeds the cache of a log.
     const WRITTEN_BYTES: u64 = 40_000_000;
     let mut deployment = Deployment::start(1, 3).await;
+    // The chunks of a staged transaction would wait for cuts.
+    deployment.kill_processes("frontend-0").await;
+    deployment.start_process("frontend-0", &[&format!("--write-buffer-bytes={}", 2 * WRITTEN_BYTES)]).await;
     let client = deployment.connect("frontend-0").await;
     query_rows(&client, "CREATE TABLE notes (body text)").await;
     let insert =
