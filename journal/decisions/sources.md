@@ -35,7 +35,7 @@ a difference at one timestamp without further code. It costs the frontend disk s
 
 One rule covers them all: the source stores a description of each table, and any difference that is not known to be harmless takes a new snapshot of that table.
 `VACUUM FULL` therefore costs a snapshot, because the catalog cannot tell it from `SET UNLOGGED` and back. A streamed `TRUNCATE` does not, if the table's row in `pg_class`
-is from that transaction. Dropping `NOT NULL` needs no detection, because only key columns have it here.
+is from that transaction, that transaction has altered no column, and the table cannot become unlogged. Dropping `NOT NULL` needs no detection, because only key columns have it here.
 
 ## The client library
 
@@ -46,4 +46,15 @@ come on top of `tokio-postgres` and a TLS adapter for the snapshot. One small cl
 
 - "One slot name per source." A frontend that was paused before its first snapshot would wake up and drop its successor's slot. The name has the epoch now.
 - "A source whose progress table is missing was dropped." During a restore the tables come later, so every restored source vanished.
+- "The transaction that truncated a table explains its new file." It can also rewrite the table, or load it while it is unlogged. A second tester found that, and that
+  `ALTER TYPE ... DROP ATTRIBUTE` changes the text of stored rows.
 - "A greater scale is a wider type." The stored rows of earlier times keep their scale, so the column becomes a plain `numeric`.
+
+## Next steps
+
+1. Run `benchmarks/postgres_source.py` and `benchmarks/large_copy.py` with a release build on an idle machine, and put the figures in the docs.
+2. Kafka: add a variant of `Upstream` and a connector that fills the `BatchQueue`. Connections then need an enum.
+3. TTL.
+4. Hydrate the views of a widened column before the commit, as `ALTER TABLE` does. Their reads now wait instead.
+5. Stream `UPDATE`, `ON CONFLICT`, and a second large `INSERT` of one transaction. They must still fit in memory.
+6. The simulator would not notice an offset that is confirmed before its commit, because the counter forgets nothing. It needs a simulated upstream with state.

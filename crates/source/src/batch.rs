@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tidemark_catalog::CatalogOp;
-use tidemark_repr::{SqlResult, planted};
+use tidemark_repr::SqlResult;
 use tokio::sync::Notify;
 
 use crate::changes::Changes;
@@ -39,9 +39,6 @@ pub struct BatchQueue {
 impl BatchQueue {
     /// Appends `batch`, which continues the previous one, and waits until there is room for another.
     pub async fn push_batch(&self, mut batch: Batch) -> SqlResult<()> {
-        if planted::is_active("source-confirms-before-commit") {
-            self.set_stored_offset(batch.offset.clone());
-        }
         let earlier = self.queued.lock().take();
         if let Some(Batch { mut changes, state, mut operations, .. }) = earlier {
             changes.append_changes(batch.changes)?;

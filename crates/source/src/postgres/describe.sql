@@ -47,10 +47,19 @@ WITH RECURSIVE publication AS (
             AND pnpubid = publication.oid AND pnnspid = refobjid
     ) AS membership (entry)
     GROUP BY root
+), used_types AS (
+    SELECT atttypid AS oid FROM pg_attribute WHERE atttypid >= 16384
+    UNION
+    SELECT base_oid FROM domains
+), type_definitions (oid, definition) AS (
+    SELECT oid, enumlabel::text FROM pg_enum
+    UNION ALL
+    SELECT oid, ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY 1)::text
+    FROM pg_type WHERE typtype = 'c' AND (oid IN (TABLE used_types) OR typarray IN (TABLE used_types))
 )
 SELECT json_build_object(
     'publishes_all_changes', pubinsert AND pubupdate AND pubdelete AND pubtruncate,
-    'enum_labels', (SELECT coalesce(json_object_agg(oid, enumlabel), '{}') FROM pg_enum),
+    'type_definitions', (SELECT coalesce(json_object_agg(oid, definition), '{}') FROM type_definitions),
     'tables', ARRAY(
         SELECT json_build_object(
             'name', json_build_object('schema', schemaname, 'item', relname),
@@ -59,7 +68,12 @@ SELECT json_build_object(
             'row_filter', rowfilter,
             'memberships', publication.xmin::text::int8 || entries,
             'files', coalesce(files, '{}'),
-            'last_transaction_id', published.xmin::text::int8,
+            'last_transaction_id', (
+                -- A table that a publication names cannot become unlogged.
+                SELECT published.xmin::text::int8 FROM pg_publication_rel
+                WHERE prpubid = publication.oid AND prrelid = published.oid
+                    AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = published.oid AND pg_attribute.xmin = published.xmin)
+            ),
             'has_mixed_identities', has_mixed_identities,
             'key_index', indexrelid::int8,
             'key_names', coalesce(names, '{}'),

@@ -24,7 +24,8 @@ pub type UpstreamType = (u32, i32);
 #[derive(Deserialize)]
 pub struct Publication {
     publishes_all_changes: bool,
-    pub enum_labels: BTreeMap<u32, String>,
+    /// The label of each enum value and the attributes of each composite type, which decide the text of stored values.
+    pub type_definitions: BTreeMap<u32, String>,
     pub tables: Vec<TableDescription>,
 }
 
@@ -39,8 +40,8 @@ pub struct TableDescription {
     memberships: Vec<u32>,
     /// The `relfilenode` of the table, or of each of its partitions.
     pub files: BTreeMap<u32, u32>,
-    /// The transaction that last changed the table's row of `pg_class`.
-    last_transaction_id: u32,
+    /// The transaction that last changed the table's row of `pg_class`, unless it may have rewritten rows.
+    last_transaction_id: Option<u32>,
     has_mixed_identities: bool,
     /// The index of the replica identity, or else the primary key unless that is deferrable.
     key_index: Option<u32>,
@@ -123,7 +124,7 @@ impl TableDescription {
         Ok(TableLayout { columns: self.columns.iter().map(ColumnDescription::to_column).collect(), key_columns })
     }
 
-    /// Returns whether a value can contain the label of an enum.
+    /// Returns whether a value can contain an enum or a composite type.
     pub fn has_custom_types(&self) -> bool {
         self.columns.iter().any(|column| column.base_type.0 >= FIRST_UNSTABLE_OID)
     }
@@ -143,7 +144,7 @@ impl TableDescription {
         let are_added_values_known = !self.is_partitioned
             && self.build_layout().is_ok_and(|layout| !layout.key_columns.is_empty())
             && added_columns.iter().map(|column| column.number).eq(self.attribute_count + 1..=later.attribute_count);
-        let is_truncated = !self.is_partitioned && truncation == Some(later.last_transaction_id);
+        let is_truncated = !self.is_partitioned && truncation.is_some() && truncation == later.last_transaction_id;
         (self.oid, &self.row_filter, &self.memberships, self.key_index)
             == (later.oid, &later.row_filter, &later.memberships, later.key_index)
             && (self.files == later.files || is_truncated)

@@ -18,7 +18,7 @@ pub struct StoredState {
     pub identity: SystemIdentity,
     /// Empty before the first snapshot.
     pub slot: String,
-    enum_labels: BTreeMap<u32, String>,
+    type_definitions: BTreeMap<u32, String>,
     /// The tables that have a snapshot, by [ordinal](Item::get_ordinal), which a restore keeps.
     tables: BTreeMap<u32, TableDescription>,
 }
@@ -60,8 +60,9 @@ impl<'a> Tables<'a> {
 
     /// Lists the tables that need a snapshot to follow `publication`. Fails if one cannot follow it at all.
     pub fn list_stale_tables(&self, publication: &Publication) -> SourceResult<BTreeSet<CollectionId>> {
-        let is_renamed = |(oid, label)| publication.enum_labels.get(oid).is_some_and(|current| current != label);
-        let has_renamed_label = self.state.enum_labels.iter().any(is_renamed);
+        let is_changed =
+            |(oid, definition)| publication.type_definitions.get(oid).is_some_and(|current| current != definition);
+        let has_changed_type = self.state.type_definitions.iter().any(is_changed);
         let mut stale_tables = BTreeSet::new();
         for table in &self.source.tables {
             let (item, current) =
@@ -72,7 +73,7 @@ impl<'a> Tables<'a> {
                 .tables
                 .get(&item.get_ordinal())
                 .is_some_and(|stored| stored.is_continued_by(current, self.truncations.get(&stored.oid).copied()));
-            if !is_continued || (has_renamed_label && current.has_custom_types()) {
+            if !is_continued || (has_changed_type && current.has_custom_types()) {
                 stale_tables.insert(table.id);
             }
         }
@@ -100,8 +101,8 @@ impl<'a> Tables<'a> {
             }
             adopted.push((self.catalog.require_item(table.id)?.clone(), current.clone()));
         }
-        if self.state.enum_labels != publication.enum_labels {
-            self.state.enum_labels = publication.enum_labels.clone();
+        if self.state.type_definitions != publication.type_definitions {
+            self.state.type_definitions = publication.type_definitions.clone();
             self.mark_changed();
         }
         Ok(adopted)

@@ -48,6 +48,30 @@ async fn rewrites_and_renamed_labels_reach_the_tables_and_their_views() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
+async fn a_truncate_does_not_hide_a_rewrite_in_its_transaction() {
+    let fixture = Fixture::start(&[DOCKS, "CREATE PUBLICATION feed FOR TABLE docks"]).await;
+    let reload = "TRUNCATE docks; INSERT INTO docks VALUES (3, 30)";
+    fixture
+        .check_change(&format!("{reload}; ALTER TABLE docks ALTER load TYPE int USING load + 1"), "TABLE docks")
+        .await;
+    let fixture = Fixture::start(&[DOCKS, PUBLISH_ALL]).await;
+    let unlogged_write =
+        "ALTER TABLE docks SET UNLOGGED; INSERT INTO docks VALUES (4, 40); ALTER TABLE docks SET LOGGED";
+    fixture.check_change(&format!("{reload}; {unlogged_write}"), "TABLE docks").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn changed_attributes_of_a_composite_type_reach_the_stored_rows() {
+    let table = "CREATE TYPE size AS (width int, height int); CREATE TABLE parcels (id int PRIMARY KEY, sizes size[]);
+        INSERT INTO parcels VALUES (1, ARRAY[(1, 2)::size])";
+    let fixture = Fixture::start(&[table, PUBLISH_ALL]).await;
+    fixture.check_change("ALTER TYPE size ADD ATTRIBUTE depth int", "TABLE parcels").await;
+    fixture.check_change("ALTER TYPE size DROP ATTRIBUTE height", "TABLE parcels").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
 async fn writes_that_the_publication_omitted_for_a_moment_are_recovered() {
     let fixture = Fixture::start(&[DOCKS, "CREATE PUBLICATION feed FOR TABLE docks"]).await;
     for (before, after) in [
