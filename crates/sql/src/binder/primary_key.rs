@@ -26,6 +26,7 @@ impl Binder<'_> {
         self.catalog.record_condition(catalog.build_scope_condition(RelationScope::Dependents([id].into())));
         catalog.apply_all(&changes.operations, 0)?;
         let item = catalog.require_item(id)?;
+        catalog.check_no_source(id)?;
         let (Some(table), [AlterAction::AddConstraint(Constraint::PrimaryKey { name: key_name, columns })]) =
             (item.as_table().filter(|table| table.hidden_key.is_some()), keys)
         else {
