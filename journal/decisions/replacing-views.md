@@ -33,6 +33,16 @@ session or an input of the same transaction costs a wait and no answer.
 
 A transaction cannot drop a former input with the replacement: the ingest worker closes its streams at `T`, possibly before the old generation has `T - 1`.
 
+## Measurements
+
+One run each, with a development build on three cores of a busy machine: a view of 20,000 rows with an index, retained history, 30 dependents, four subscribers
+and a writer, replaced in a loop for 40 s. A replacement of a materialized view took 0.5 to 2.6 s. The case of 450 views has not been measured.
+
+| Run | Replacements | Errors | Read p99 before | Read p99 during |
+|---|--:|--:|--:|--:|
+| No faults | 35 | 0 | 7.3 ms | 6.2 ms |
+| A compute worker killed every 7 s | 34 | 0 | 5.3 ms | 6.1 ms |
+
 ## Renames
 
 | Option | Verdict |
