@@ -87,6 +87,7 @@ array, a trailing zero kept in a hash, a comparison that is not commuted, `NOT N
 ## The order of the move
 
 Steps with the same number can be taken in parallel. Each keeps the server's results, because `decode_rows` and `write_rows` convert exactly at the boundary of the moved code.
+Steps 1a, 2a and 3a were not taken, and 1d only for ordered indexes; [a later profile](batched-ordered-indexes.md#why-streams-and-the-store-still-take-rows) has the reason.
 
 | Step | Files | Change | Needs |
 |---|---|---|---|
