@@ -22,6 +22,9 @@ The alternatives were rejected by argument.
 The fault `RollingUpgrade` upgrades half of the nodes, requires the activation to fail, rolls them back, upgrades all, activates, and requires an old build to exit. A reader on each other frontend must see no error.
 It runs in the simulator, and `tidemark-checker upgrade` runs it on two executables.
 
+In one simulated seed, the 30 restarts took under 10 s. The longest gaps were 149 to 163 ms for reads and 879 ms for writes. In one run of development builds on three busy cores,
+they were 481 ms for table reads, 1.8 s for an unreplicated view and 1.8 s for writes. The nodes are killed, so each leader's restart costs an election; a handover on SIGTERM would save that.
+
 ## Limits and next steps
 
 - Both builds come from one commit, so the check covers the mechanism and no real difference. The next release should run `tidemark-checker upgrade` from this release's binary.

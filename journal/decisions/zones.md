@@ -27,3 +27,8 @@ also have a repair, with the cause `SharedZone`, and a move must keep two zones.
 
 The fault `ZoneLoss` waits for the end of the alert, kills a zone or cuts it off, and requires a write to every log and a read of a replicated view meanwhile. The planted bug
 `log-stays-in-shared-zone` omits the repair. A quarter of the simulated seeds have zones under all other faults too.
+
+## Next steps
+
+One run with six ingest workers and a killed zone had a longest write gap of 0.5 s, without load. Nothing has measured the loss of a zone, or a delayed or starved machine, at peak load on separate machines.
+Reads do not prefer replicas in their own zone, and log leaders are spread over hosts only.

@@ -22,6 +22,17 @@ pub fn parse_memory_limit(text: &str) -> Result<usize, String> {
     limit_bytes.ok_or_else(|| format!("expected a number of bytes of at least {MIN_MEMORY_LIMIT_BYTES}"))
 }
 
+/// Zones appear in the metadata and in the labels of metrics.
+const MAX_ZONE_BYTES: usize = 255;
+
+fn parse_zone(name: &str) -> Result<String, String> {
+    // A trailing newline from a file would silently make a further zone.
+    let is_valid =
+        (1..=MAX_ZONE_BYTES).contains(&name.len()) && name == name.trim() && !name.contains(char::is_control);
+    let error = || format!("expected 1 to {MAX_ZONE_BYTES} bytes without control characters or surrounding spaces");
+    is_valid.then(|| name.to_owned()).ok_or_else(error)
+}
+
 /// The options of all roles.
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeOptions {
@@ -59,7 +70,7 @@ pub struct NodeOptions {
     #[arg(long)]
     pub certificates_dir: Option<PathBuf>,
     /// The failure domain above the host, such as an availability zone or a rack. Replicas are spread over zones.
-    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(long, value_parser = parse_zone)]
     pub zone: Option<String>,
     /// The cluster of a compute worker. It is created if it does not exist.
     #[arg(long, default_value = "main")]
@@ -132,6 +143,12 @@ fn convert_to_flags(text: &str) -> anyhow::Result<Vec<String>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_zone_has_no_invisible_characters() {
+        assert_eq!(parse_zone("rack 7").as_deref(), Ok("rack 7"));
+        assert!(["", "a\n", " a", "a\u{1b}b", &"a".repeat(256)].iter().all(|name| parse_zone(name).is_err()));
+    }
 
     #[test]
     fn a_toml_file_becomes_flags() {
