@@ -9,7 +9,7 @@ Under a cap of 512 MiB, they were killed 31 times in about 40 s. No replacement 
 The default of `--write-memory-limit-bytes` leaves a sixteenth of the memory, which covers 220 MiB only from 4 GiB on.
 
 **Fix.** The history budget of a replay shrinks with the [node's pool](../decisions/memory-pool.md), and the logs' caches share 1/32 of its limit also during
-their recovery. Three workers with seven logs and 216 of 256 MiB peaked at 243 MiB in a restart. The two changes were not measured apart.
+their recovery. Three workers with seven logs and about 220 of 256 MiB peaked at 243 and 262 MiB in two restarts. The two changes were not measured apart.
 A replica that still does not fit stops alone.
 
 **Test.** `an_ingest_worker_that_concurrent_loads_have_filled_restarts_and_deletes`.

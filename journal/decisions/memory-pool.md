@@ -39,7 +39,7 @@ One run each in the dev profile on a saturated machine, with a limit of 256 MiB.
 | Work | Peak resident MiB |
 |---|--:|
 | A load until 53200, on three replicas. It admitted 144,000 rows of 1 kB, which take 152 MiB | 224 |
-| Their restart | 243 |
+| Their restart, and another with 152,000 rows | 243, 262 |
 | Eight leaked transactions under updates of all rows, then 16 concurrent sorts: ingest worker | 247 |
 | A cross join that grows by 4 GB in one step, and a view that grows to 280 MB | 252 |
 
@@ -49,8 +49,10 @@ The cost of the allocator's total was not measured. It is one thread-local compa
 
 - **Scans could fail at once.** After a restart or a deletion, history keeps a full worker above the threshold for about 2 s, and every `DELETE` failed in its scan.
   Scans now wait for up to 5 s.
-- **A reserve for deletions would make them possible.** The scan that selects their rows needs memory first. On an ingest worker, scans now have the step that
-  views have elsewhere.
+- **A reserve for deletions would make them possible.** The scan that selects their rows needs memory first. On an ingest worker, scans now share that reserve.
+- **A deleted row would cost its size once,** because it only moves. Deletions then peaked at 293 MiB against a threshold of 272, so it counts twice.
+- **A restart would need no more than before.** The overhead was 70 MiB instead of 46 afterwards, so a full worker returned above its threshold for writes.
+  mimalloc's `page_full_retain=0` and `page_reclaim_on_free=-1` changed nothing, which suggests partly used pages.
 
 ## Not covered
 

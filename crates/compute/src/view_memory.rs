@@ -190,8 +190,8 @@ mod tests {
         node.get_pool().set_limit_bytes(60 * GIB);
         let memory = ViewMemory::new(node, None);
         let mut views = [(0, 40), (1, 17)].map(|(index, size)| register_view(&memory, index, size, false).unwrap());
-        for used_gib in [[61; TOLERATED_SHORTAGE_COUNT], [59; _], [61; _]].concat() {
-            node.get_pool().record_sample(used_gib * GIB);
+        for excess_bytes in [[1; TOLERATED_SHORTAGE_COUNT], [0; _], [1; _]].concat() {
+            node.get_pool().record_sample(60 * GIB + excess_bytes);
             assert_eq!(list_stops(&memory, &mut views), [false, false]);
         }
         assert_eq!(list_stops(&memory, &mut views), [true, false]);

@@ -53,7 +53,10 @@ async fn a_large_snapshot_is_served_without_the_memory_of_reads() {
     files.finish_file(writer, PARTITION, Extent::new_snapshot(10)).await.unwrap();
     let batches = vec![build_batch(12, 0..2, -1), build_batch(14, 34..36, 1), build_batch(16, 2..3, -1)];
     files.write_changes(PARTITION, 10, Changes { batches, upper: 20 }, FilePurpose::Spill).await.unwrap();
-    host.state.read_limits.account.set_adopted_bytes(3 << 30);
+    let node = tidemark_repr::memory::NodeMemory::create();
+    node.get_pool().set_limit_bytes(1 << 30);
+    node.get_pool().record_sample(1 << 30);
+    let _full_node = node.enter();
     let refusal = host.state.open_local_scan(PARTITION, None, 15, &Selection::All).await.err();
     assert!(
         matches!(refusal, Some(tidemark_protocol::replica::Refusal::Failed(error)) if error.state == SqlState::OUT_OF_MEMORY)

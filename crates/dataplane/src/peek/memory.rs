@@ -43,7 +43,7 @@ struct SizeClass {
 pub(crate) struct ScanSlots([SizeClass; SIZE_CLASSES.len()], MemoryClass);
 
 impl ScanSlots {
-    /// On a worker that `has_tables`, scans may use the memory that views would, because deletions depend on them.
+    /// On a worker that `has_tables`, scans may use the reserve for deletions, which depend on them.
     pub fn new(has_tables: bool) -> Self {
         let divisor = TOTAL_BYTES.div_ceil(MemoryPart::Scans.bound_bytes(TOTAL_BYTES));
         let classes = SIZE_CLASSES.map(|(end_bytes, budget_bytes)| SizeClass {
@@ -51,7 +51,7 @@ impl ScanSlots {
             budget: Semaphore::new(budget_bytes / divisor),
             slots: Semaphore::new(SLOTS_PER_CLASS),
         });
-        Self(classes, if has_tables { MemoryClass::Serving } else { MemoryClass::Query })
+        Self(classes, if has_tables { MemoryClass::Release } else { MemoryClass::Query })
     }
 }
 

@@ -69,8 +69,9 @@ fn estimate_cost(submission: &Submission, state: &LogState, tables: &Tables) -> 
         Some(_) => request.writes.iter().for_each(|writes| add_writes(writes, 1, false)),
     }
     for (partition, change_count) in change_counts {
-        // The changelog also gets the rows that are replaced or deleted.
-        cost.byte_count += change_count * CHANGE_OVERHEAD_BYTES + tables.estimate_row_bytes(partition, change_count);
+        // A row that is replaced or deleted is copied to the changelog and to the old versions.
+        cost.byte_count +=
+            change_count * CHANGE_OVERHEAD_BYTES + 2 * tables.estimate_row_bytes(partition, change_count);
     }
     cost
 }

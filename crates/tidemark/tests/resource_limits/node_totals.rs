@@ -38,6 +38,14 @@ async fn insert_pages(client: &Client, batch_index: usize) -> bool {
     try_statement(client, &format!("INSERT INTO pages SELECT id, repeat(id::text, 143) FROM {ids}")).await
 }
 
+/// Deletes a twentieth of the rows for each of `remainders`. On a busy machine, a spill can take longer than a deletion waits.
+async fn delete_pages(client: &Client, remainders: std::ops::Range<usize>) {
+    for remainder in remainders {
+        let sql = format!("DELETE FROM pages WHERE id % 20 = {remainder}");
+        wait_until(async || try_statement(client, &sql).await.then_some(()).ok_or(format!("{sql} is refused"))).await;
+    }
+}
+
 async fn wait_for_metric(cluster: &TestCluster, name: &str, series: &str, is_expected: fn(f64) -> bool) {
     wait_until(async || {
         let value = cluster.get_node(name).fetch_metric(series).await;
@@ -64,9 +72,7 @@ async fn an_ingest_worker_that_concurrent_loads_have_filled_restarts_and_deletes
     restart_node(&cluster, "ingest-0").await;
     assert_eq!(query_integer(&client, "SELECT count(*) FROM pages").await, row_count);
     assert!(!try_statement(&client, "UPDATE pages SET body = body || 'x'").await);
-    for remainder in 0..5 {
-        query_rows(&client, &format!("DELETE FROM pages WHERE id % 10 = {remainder}")).await;
-    }
+    delete_pages(&client, 0..10).await;
     assert_eq!(query_integer(&client, "SELECT count(*) FROM pages").await, row_count / 2);
     wait_until(async || insert_pages(&client, 200).await.then_some(()).ok_or("the worker is full".into())).await;
     assert_peak_within_cap(&cluster, "ingest-0");
@@ -83,14 +89,12 @@ async fn an_index_that_does_not_fit_is_built_once_it_does() {
     let indexes = ["body", "body, id", "id, body"].map(|columns| format!("CREATE INDEX ON pages ({columns})"));
     query_rows(&client, &indexes.join(";")).await;
     wait_for_metric(&cluster, "ingest-0", "tidemark_suspended_index_builds", |count| count > 0.0).await;
-    let lookup = "SELECT id FROM pages WHERE body = repeat('1000010', 143)";
-    assert_eq!(query_integer(&client, lookup).await, 1_000_010);
+    let lookup = "SELECT id FROM pages WHERE body = repeat('1000020', 143)";
+    assert_eq!(query_integer(&client, lookup).await, 1_000_020);
     assert!(insert_pages(&client, 40).await);
-    for remainder in 1..10 {
-        query_rows(&client, &format!("DELETE FROM pages WHERE id % 10 = {remainder}")).await;
-    }
+    delete_pages(&client, 2..20).await;
     wait_for_metric(&cluster, "ingest-0", "tidemark_suspended_index_builds", |count| count == 0.0).await;
-    assert_eq!(query_integer(&client, lookup).await, 1_000_010);
+    assert_eq!(query_integer(&client, lookup).await, 1_000_020);
     assert_peak_within_cap(&cluster, "ingest-0");
 }
 

@@ -23,10 +23,7 @@ async fn restart_with_limit(cluster: &Cluster, node: usize) -> anyhow::Result<()
     cluster.kill_node(node).await?;
     let mut options = cluster.get_process_options(node);
     options.memory_limit_bytes = Some(LIMIT_BYTES);
-    cluster.start_node_with_options(node, &options)?;
-    // A worker limits writes once it has answered a request for a grant.
-    sleep(Duration::from_secs(5)).await;
-    cluster.wait_until_all_up().await
+    cluster.start_node_with_options(node, &options)
 }
 
 /// Repeats `sql`, which must be idempotent, until its last statement returns `expected`.
@@ -84,6 +81,9 @@ impl Injector<'_> {
         let nodes = [followers.await?.pop().context("no follower")?, topology.list_unreplicated_workers().start];
         let exhaust_and_free_memory = async {
             futures::future::try_join_all(nodes.map(|node| restart_with_limit(cluster, node))).await?;
+            // A worker limits writes once it has answered a request for a grant.
+            sleep(Duration::from_secs(5)).await;
+            cluster.wait_until_all_up().await?;
             let row_count = fill_table(connection).await? + 1;
             ensure!(row_count > MAX_ROW_COUNT / 10, "only {row_count} rows were admitted");
             connection.execute_sql("CREATE INDEX ON pages (body)").await?;
