@@ -65,3 +65,5 @@ Two later changes came from reading traces, and were not measured alone:
 - Eight closed-loop writers with 7 ms of work per commit never exceeded the least lag bound, so pacing held them at the view's capacity, at 52 ms per write. That was left: releasing
   a saturated view from pacing would turn every closed-loop load into an overload of its most expensive view.
 - A snapshot above the budget of 256 MiB waits for the changes of its inputs, so a large dependent of a skipping view does not skip.
+- The second dataflow is freed one step below the node's memory limit. A growing view beside it still stopped after 44 inserts, as it did without that rule, and after 50 without any skip
+  (one run each, with a limit of 256 MiB). Pages that the allocator keeps may be the reason; that was not examined.

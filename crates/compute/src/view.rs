@@ -397,7 +397,12 @@ impl View {
             view.advance_upper(&idle_partition, upper);
             view.promote_if_current(upper, &mut is_promoted);
         });
+        let mut is_before_replacement = true;
         loop {
+            if is_before_replacement && !pipeline.has_earlier_definition() {
+                is_before_replacement = false;
+                monitor.add_inputs(&pipeline.inputs);
+            }
             // The inputs keep their changes meanwhile.
             let is_blocked = self.worker.host.is_history_backlog_full(&partition);
             let advance = tokio::select! {

@@ -109,3 +109,17 @@ async fn an_endless_step_is_abandoned_once_no_hold_needs_it() {
     .await;
     wait_until_rows(&client, "SELECT count(*) FROM tidemark.frontiers WHERE is_lagging", &["0"]).await;
 }
+
+#[tokio::test]
+async fn a_replaced_view_skips_with_the_inputs_of_its_new_definition() {
+    let (_cluster, client) = start_views(1, &[]).await;
+    for query in ["SELECT sum(weight::bigint) FROM scans", "SELECT sum(total) FROM costs"] {
+        query_rows(&client, &format!("CREATE OR REPLACE MATERIALIZED VIEW replaced AS {query}")).await;
+        query_rows(&client, "TABLE replaced").await;
+    }
+    add_backlog(&client, 20_000).await;
+    for id in 1..=3 {
+        query_rows(&client, &format!("UPDATE scans SET weight = 50 WHERE id = {id}")).await;
+        assert_eq!(query_rows(&client, "SELECT (TABLE replaced) = sum(100 / weight) FROM scans").await, ["t"]);
+    }
+}

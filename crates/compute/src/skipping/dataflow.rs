@@ -54,7 +54,7 @@ fn count_rows(advance: &StreamAdvance, row_counts: &mut BTreeMap<usize, Diff>) {
 }
 
 pub(super) struct SkippingDataflow {
-    pipeline: Pipeline,
+    pub pipeline: Pipeline,
     output: SkipStore,
     /// The end of the last step.
     pub timestamp: Timestamp,

@@ -7,13 +7,16 @@
 mod dataflow;
 mod policy;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidemark_client::StreamAdvance;
 use tidemark_dataplane::{HostedPartition, SkipRequests};
+use tidemark_repr::memory::{MemoryClass, MemoryPool};
 use tidemark_repr::work::{Interrupt, run_interruptibly};
 use tidemark_repr::{PartitionId, Timestamp};
 use tidemark_runtime::pool::{self, Priority, TaskControl};
@@ -44,6 +47,8 @@ fn get_elapsed_ms(start: Instant) -> u64 {
 /// What the view's own dataflow shares with the task that skips.
 #[derive(Default)]
 pub(crate) struct StepMonitor {
+    /// The inputs of all definitions that either dataflow has run.
+    inputs: Mutex<BTreeSet<PartitionId>>,
     is_behind: AtomicBool,
     is_stepping: AtomicBool,
     has_retraction: AtomicBool,
@@ -57,6 +62,10 @@ impl Interrupt for StepMonitor {
 }
 
 impl StepMonitor {
+    pub fn add_inputs(&self, inputs: &[PartitionId]) {
+        self.inputs.lock().extend(inputs);
+    }
+
     /// Calls `apply_advance`. It fails in the middle of a step once no hold needs that step and a skip has passed it.
     pub fn run_steps(
         self: &Arc<Self>,
@@ -80,7 +89,6 @@ impl StepMonitor {
 /// Answers the reads beyond the upper of one build of a view.
 pub(crate) struct Skipper {
     view: Arc<View>,
-    inputs: Vec<PartitionId>,
     /// The output of the view's own dataflow.
     store: Arc<Partition>,
     requests: Arc<SkipRequests>,
@@ -106,10 +114,12 @@ impl Skipper {
     ) -> (Arc<StepMonitor>, pool::Task<Infallible>) {
         let skipper = Self {
             view: view.clone(),
-            inputs,
             store: partition.get_store().clone(),
             requests: partition.get_skip_requests(),
-            monitor: Arc::default(),
+            monitor: Arc::new(StepMonitor {
+                inputs: Mutex::new(inputs.into_iter().collect()),
+                ..StepMonitor::default()
+            }),
             snapshot_ms,
             policy: SkipPolicy::new(snapshot_ms),
             dataflow: None,
@@ -146,6 +156,10 @@ impl Skipper {
                 self.policy.raise_estimate(byte_count / SNAPSHOT_BYTES_PER_MS);
                 self.policy.start_if_due();
             }
+            // No view may stop for the memory of a skip.
+            if self.dataflow.is_some() && MemoryPool::get_current().get_excess_bytes(MemoryClass::Query) > 0 {
+                self.policy.record_outcome(self.last_result, 0, Outcome::ExceededLimit);
+            }
             if self.report_interval() == 0 {
                 sleep(SAMPLE_INTERVAL).await;
                 continue;
@@ -175,7 +189,7 @@ impl Skipper {
 
     fn list_sources(&self) -> Vec<PartitionId> {
         let (metadata, published) = (self.view.worker.control.get_metadata(), self.get_published());
-        self.inputs.iter().flat_map(|input| metadata.resolve_partition(*input, published)).collect()
+        self.monitor.inputs.lock().iter().flat_map(|input| metadata.resolve_partition(*input, published)).collect()
     }
 
     fn list_requested_times(&self) -> Vec<Timestamp> {
@@ -239,6 +253,7 @@ impl Skipper {
             match timeout(ACTIVE_SAMPLE_INTERVAL, &mut task).await {
                 Ok(Ok((dataflow, result))) => {
                     self.requests.publish_result(result);
+                    self.monitor.add_inputs(&dataflow.pipeline.inputs);
                     let has_stepped = dataflow.has_stepped();
                     (self.dataflow, self.last_result) = (Some(dataflow), self.last_result.max(timestamp));
                     break if has_stepped { Outcome::Stepped } else { Outcome::Recomputed };
@@ -251,7 +266,7 @@ impl Skipper {
             let requested = self.list_requested_times();
             if self.store.get_upper() > timestamp {
                 break Outcome::Overtaken;
-            } else if !requested.contains(&timestamp) {
+            } else if !requested.contains(&timestamp) || is_step && !self.policy.prefers_step() {
                 break Outcome::Cancelled;
             } else if self.policy.record_progress(timestamp, get_elapsed_ms(started_at), &requested) {
                 break Outcome::Preempted;

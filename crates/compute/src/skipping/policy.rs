@@ -36,7 +36,7 @@ pub(super) struct Sample {
 pub(super) enum Outcome {
     Recomputed,
     Stepped,
-    /// Its readers have left.
+    /// Its readers have left, or it is a step that waits for an input which has begun to skip.
     Cancelled,
     /// It has yielded to an aligned time.
     Preempted,
