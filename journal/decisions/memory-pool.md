@@ -49,10 +49,13 @@ The cost of the allocator's total was not measured. It is one thread-local compa
 
 - **Scans could fail at once.** After a restart or a deletion, history keeps a full worker above the threshold for about 2 s, and every `DELETE` failed in its scan.
   Scans now wait for up to 5 s.
-- **A reserve for deletions would make them possible.** The scan that selects their rows needs memory first. On an ingest worker, scans now share that reserve.
+- **A reserve for deletions would make them possible.** The scan that selects their rows needs memory first. On an ingest worker, small scans now share that reserve.
 - **A deleted row would cost its size once,** because it only moves. Deletions then peaked at 293 MiB against a threshold of 272, so it counts twice.
 - **A restart would need no more than before.** The overhead was 70 MiB instead of 46 afterwards, so a full worker returned above its threshold for writes.
   mimalloc's `page_full_retain=0` and `page_reclaim_on_free=-1` changed nothing, which suggests partly used pages.
+- **Asking for each increment would suffice.** A random mix of loads, joins, cursors, indexes, views and restarts for 75 s on four ingest workers passed the cap
+  nine times. Concurrent scans and statements each saw the same free bytes. Scans now add up their claims, statements have a third of the limit, and a short
+  node returns each page as it becomes free. Those changes were not measured apart. One kill of the frontend remained, which is C250.
 
 ## Not covered
 

@@ -11,7 +11,7 @@ use tidemark_client::{
 use tidemark_dataplane::PartitionCache;
 use tidemark_query::ClusterSource;
 use tidemark_repr::PartitionId;
-use tidemark_repr::memory::MemoryPool;
+use tidemark_repr::memory::{MemoryPart, MemoryPool};
 use tidemark_runtime::ThreadPriority;
 use tidemark_runtime::pool::{self, PoolConfig, Priority};
 use tidemark_runtime::task::Handle;
@@ -62,7 +62,7 @@ pub struct Frontend {
 
 /// Starts serving SQL on the current runtime, and returns once the listener is bound.
 pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<FrontendHandle> {
-    MemoryPool::get_current().set_statement_limit_bytes(config.max_memory_bytes);
+    MemoryPool::get_current().set_statement_limit_bytes(MemoryPart::Statements.bound_bytes(config.max_memory_bytes));
     tidemark_protocol::write::enable_spills(node.data_directory.clone(), config.write_buffer_bytes);
     let security = Security::load(&config, &node.control.get_metadata().catalog, node.deployment_identity)?;
     let worker_count = Handle::current().get_worker_count();

@@ -7,10 +7,12 @@ use tokio::time::Instant;
 
 use crate::memory_limit::read_available_bytes;
 use crate::process::read_resident_bytes;
-use crate::timing::{BACKGROUND_INTERVAL, MAINTENANCE_INTERVAL};
+use crate::timing::BACKGROUND_INTERVAL;
 
 /// The interval between samples while memory is short.
 const SHORTAGE_INTERVAL: Duration = Duration::from_millis(10);
+/// The next sample precedes a shortage if the resident memory grows no faster than this.
+const MAX_GROWTH_BYTES_PER_MS: usize = 2 << 20;
 
 /// Limits the current node to `limit_bytes`, and samples its memory until the process ends. The samples have a thread of
 /// their own, because they matter most when all others are busy.
@@ -47,10 +49,11 @@ impl Sampler {
             metrics::gauge!("tidemark_memory_limit_bytes").set(self.pool.get_limit_bytes() as f64);
             metrics::gauge!("tidemark_memory_free_bytes").set(self.pool.get_free_bytes(MemoryClass::Growth) as f64);
         }
-        match self.pool.get_free_bytes(MemoryClass::Spillable) / self.pool.get_step_bytes() {
-            16.. => return BACKGROUND_INTERVAL,
-            2.. => return MAINTENANCE_INTERVAL,
-            _ => {}
+        let spare_bytes =
+            self.pool.get_free_bytes(MemoryClass::Spillable).saturating_sub(2 * self.pool.get_step_bytes());
+        if spare_bytes > 0 {
+            let growth_duration = Duration::from_millis((spare_bytes / MAX_GROWTH_BYTES_PER_MS) as u64);
+            return growth_duration.clamp(SHORTAGE_INTERVAL, BACKGROUND_INTERVAL);
         }
         // Free pages count as used, and must not cause a spill or a refusal.
         release_free_memory(true);

@@ -7,6 +7,8 @@
 //! The budgets shrink with the node's limit. A scan that the node's pool has no memory for waits for spills and
 //! other scans, and then fails with 53200.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use tidemark_repr::memory::{MemoryClass, MemoryPart, MemoryPool};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_runtime::timing::{OPERATION_TIMEOUT, RETRY_INTERVAL, SPILL_TIMEOUT};
@@ -40,10 +42,16 @@ struct SizeClass {
 }
 
 /// The budgets and slots of a worker.
-pub(crate) struct ScanSlots([SizeClass; SIZE_CLASSES.len()], MemoryClass);
+pub(crate) struct ScanSlots {
+    classes: [SizeClass; SIZE_CLASSES.len()],
+    /// Scans up to this size may use the reserve for deletions.
+    max_deletion_bytes: usize,
+    /// The sum of [`ScanPermit::claimed_bytes`].
+    claimed_bytes: AtomicUsize,
+}
 
 impl ScanSlots {
-    /// On a worker that `has_tables`, scans may use the reserve for deletions, which depend on them.
+    /// On a worker that `has_tables`, small scans may use the reserve for deletions, which depend on them.
     pub fn new(has_tables: bool) -> Self {
         let divisor = TOTAL_BYTES.div_ceil(MemoryPart::Scans.bound_bytes(TOTAL_BYTES));
         let classes = SIZE_CLASSES.map(|(end_bytes, budget_bytes)| SizeClass {
@@ -51,7 +59,8 @@ impl ScanSlots {
             budget: Semaphore::new(budget_bytes / divisor),
             slots: Semaphore::new(SLOTS_PER_CLASS),
         });
-        Self(classes, if has_tables { MemoryClass::Release } else { MemoryClass::Query })
+        let max_deletion_bytes = if has_tables { MemoryPool::get_current().get_step_bytes() / 2 } else { 0 };
+        Self { classes, max_deletion_bytes, claimed_bytes: AtomicUsize::new(0) }
     }
 }
 
@@ -59,6 +68,8 @@ impl ScanSlots {
 pub(super) struct ScanPermit<'a> {
     slots: &'a ScanSlots,
     admitted_bytes: usize,
+    /// What it may allocate without asking the pool again.
+    claimed_bytes: usize,
     /// How much longer it may wait for the node's pool.
     remaining_wait: std::time::Duration,
     permits: Vec<SemaphorePermit<'a>>,
@@ -66,12 +77,24 @@ pub(super) struct ScanPermit<'a> {
 
 impl<'a> ScanPermit<'a> {
     pub fn new(slots: &'a ScanSlots) -> Self {
-        Self { slots, admitted_bytes: SMALL_SCAN_BYTES, remaining_wait: SPILL_TIMEOUT, permits: Vec::new() }
+        Self {
+            slots,
+            admitted_bytes: SMALL_SCAN_BYTES,
+            claimed_bytes: 0,
+            remaining_wait: SPILL_TIMEOUT,
+            permits: Vec::new(),
+        }
+    }
+
+    /// Returns the claims of all scans.
+    fn set_claim(&mut self, byte_count: usize) -> usize {
+        let added_bytes = byte_count.wrapping_sub(std::mem::replace(&mut self.claimed_bytes, byte_count));
+        self.slots.claimed_bytes.fetch_add(added_bytes, Ordering::Relaxed).wrapping_add(added_bytes)
     }
 
     /// Waits until the scan may have `byte_count` bytes. Returns the size up to which it may then grow.
     pub async fn wait_for_bytes(&mut self, byte_count: usize) -> SqlResult<usize> {
-        for class in &self.slots.0 {
+        for class in &self.slots.classes {
             if self.admitted_bytes >= byte_count.min(class.end_bytes) {
                 continue;
             }
@@ -89,12 +112,20 @@ impl<'a> ScanPermit<'a> {
         if byte_count <= SMALL_SCAN_BYTES {
             return Ok(SMALL_SCAN_BYTES);
         }
+        let class = if byte_count <= self.slots.max_deletion_bytes { MemoryClass::Release } else { MemoryClass::Query };
         // The buffer of the result can double, and the answer copies it.
-        while let Err(error) = MemoryPool::get_current().check_allocation(self.slots.1, byte_count) {
+        while let Err(error) = MemoryPool::get_current().check_allocation(class, self.set_claim(byte_count)) {
+            self.set_claim(0);
             self.remaining_wait = self.remaining_wait.checked_sub(RETRY_INTERVAL).ok_or(error)?;
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
         Ok(self.admitted_bytes.min(byte_count + byte_count / GROWTH_DIVISOR))
+    }
+}
+
+impl Drop for ScanPermit<'_> {
+    fn drop(&mut self) {
+        self.set_claim(0);
     }
 }
 

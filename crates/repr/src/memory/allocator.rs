@@ -4,7 +4,9 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ffi::c_long;
 use std::marker::PhantomData;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicIsize, Ordering};
 
 use super::block_cache::{CachingAllocator, MAX_CLASS_BYTES, find_class};
@@ -168,9 +170,15 @@ pub fn measure_retained_bytes<T>(create_value: impl FnOnce() -> T) -> (T, usize)
     (value, get_net_bytes().wrapping_sub(start_bytes).max(0).cast_unsigned())
 }
 
-/// Returns free pages to the operating system: all if `is_urgent`, else those that have been free for a few seconds. The
-/// allocator does the latter by itself only while it is in use. It can block for as long as the system takes to unmap them.
+/// Returns the pages that have been free for a few seconds to the operating system. The allocator does that by itself
+/// only while it is in use. It can block for as long as the system takes to unmap them.
+///
+/// If `is_urgent`, it returns all free pages, and until a call without that, each further one as it becomes free.
 pub fn release_free_memory(is_urgent: bool) {
+    use mimalloc::sys::mi_option_purge_delay;
+    static DEFAULT_DELAY_MS: LazyLock<c_long> = LazyLock::new(|| mimalloc::option_get(mi_option_purge_delay));
+    let default_delay_ms = *DEFAULT_DELAY_MS;
+    mimalloc::option_set(mi_option_purge_delay, if is_urgent { 0 } else { default_delay_ms });
     mimalloc::collect(is_urgent);
 }
 

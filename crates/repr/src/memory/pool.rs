@@ -55,9 +55,11 @@ impl MemoryClass {
     }
 }
 
-/// A cache, or work that waits for its turn. Each may take only a share of the limit, so that none displaces the others.
+/// A cache, or one kind of concurrent work. Each may take only a share of the limit, so that none displaces the others.
 #[derive(Clone, Copy, Debug)]
 pub enum MemoryPart {
+    /// The rows of a frontend's statements. Their buffers and the answers on their way take as much again.
+    Statements,
     /// The results of a worker's running scans.
     Scans,
     /// What one connection has not sent yet.
@@ -82,6 +84,7 @@ impl MemoryPart {
     /// Returns `max_bytes`, or this part's share of the current node's limit if that is less.
     pub fn bound_bytes(self, max_bytes: usize) -> usize {
         let divisor = match self {
+            Self::Statements => 3,
             Self::Scans | Self::SpillBacklog | Self::Copies => 4,
             Self::Snapshots | Self::Chunks => 8,
             Self::SendQueue | Self::DelayedWrites | Self::Plans => 16,

@@ -31,7 +31,7 @@ impl MemoryPool {
         let message = format!("the statements of this frontend exceed its memory limit of {limit_bytes} bytes");
         SqlError::new(SqlState::OUT_OF_MEMORY, message)
             .with_detail(format!("The request was for {byte_count} bytes, and {other_bytes} bytes are in use."))
-            .with_hint("Retry later or on another frontend, select fewer rows, or raise --max-memory-bytes.")
+            .with_hint("Retry later or on another frontend, select fewer rows, or raise --max-memory-bytes and --memory-limit-bytes.")
     }
 }
 
