@@ -47,7 +47,7 @@ come on top of `tokio-postgres` and a TLS adapter for the snapshot. One small cl
 - "One slot name per source." A frontend that was paused before its first snapshot would wake up and drop its successor's slot. The name has the epoch now.
 - "A source whose progress table is missing was dropped." During a restore the tables come later, so every restored source vanished.
 - "The transaction that truncated a table explains its new file." It can also rewrite the table, or load it while it is unlogged. A second tester found that, and that
-  `ALTER TYPE ... DROP ATTRIBUTE` changes the text of stored rows.
+  `ALTER TYPE ... DROP ATTRIBUTE` changes the text of stored rows, as does the rename of an object that a `regclass` value names.
 - "A greater scale is a wider type." The stored rows of earlier times keep their scale, so the column becomes a plain `numeric`.
 
 ## Next steps

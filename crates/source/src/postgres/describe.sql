@@ -47,6 +47,25 @@ WITH RECURSIVE publication AS (
             AND pnpubid = publication.oid AND pnnspid = refobjid
     ) AS membership (entry)
     GROUP BY root
+), object_names (type_name, name) AS NOT MATERIALIZED (
+    -- The text of a value of these types is the current name of an object.
+    SELECT 'regclass', oid || oid::regclass::text FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace
+    UNION ALL SELECT 'regtype', oid || oid::regtype::text FROM pg_type WHERE oid >= 16384
+    UNION ALL SELECT 'regproc', oid || oid::regprocedure::text FROM pg_proc WHERE oid >= 16384
+    UNION ALL SELECT 'regoper', oid || oid::regoperator::text FROM pg_operator WHERE oid >= 16384
+    UNION ALL SELECT 'regcollation', oid || oid::regcollation::text FROM pg_collation WHERE oid >= 16384
+    UNION ALL SELECT 'regconfig', oid || oid::regconfig::text FROM pg_ts_config
+    UNION ALL SELECT 'regdictionary', oid || oid::regdictionary::text FROM pg_ts_dict
+    UNION ALL SELECT 'regnamespace', oid || nspname::text FROM pg_namespace
+    UNION ALL SELECT unnest(ARRAY['regrole', 'aclitem']), oid || rolname::text FROM pg_roles
+), name_columns AS MATERIALIZED (
+    SELECT DISTINCT attrelid, ltrim(typname, '_') AS column_type
+    FROM published JOIN pg_attribute ON attrelid = published.oid AND attname = ANY (attnames)
+    LEFT JOIN domains ON domain_oid = atttypid
+    JOIN pg_type ON pg_type.oid = coalesce(base_oid, atttypid)
+    WHERE typname ~ '^_?(reg|aclitem)' AND pg_type.oid < 16384
+), name_hashes AS (
+    SELECT attrelid, (SELECT sum(hashtext(name)) FROM object_names WHERE starts_with(column_type, type_name)) AS hash FROM name_columns
 ), used_types AS (
     SELECT atttypid AS oid FROM pg_attribute WHERE atttypid >= 16384
     UNION
@@ -67,6 +86,7 @@ SELECT json_build_object(
             'is_partitioned', relkind = 'p',
             'row_filter', rowfilter,
             'memberships', publication.xmin::text::int8 || entries,
+            'object_name_hash', (SELECT sum(hash) FROM name_hashes WHERE attrelid = published.oid),
             'files', coalesce(files, '{}'),
             'last_transaction_id', (
                 -- A table that a publication names cannot become unlogged.

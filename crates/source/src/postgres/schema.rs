@@ -38,6 +38,8 @@ pub struct TableDescription {
     pub row_filter: Option<String>,
     /// Identifies the versions of the catalog rows through which the table is published.
     memberships: Vec<u32>,
+    /// Covers the names that a column of a type such as `regclass` can print.
+    object_name_hash: Option<i64>,
     /// The `relfilenode` of the table, or of each of its partitions.
     pub files: BTreeMap<u32, u32>,
     /// The transaction that last changed the table's row of `pg_class`, unless it may have rewritten rows.
@@ -147,6 +149,7 @@ impl TableDescription {
         let is_truncated = !self.is_partitioned && truncation.is_some() && truncation == later.last_transaction_id;
         (self.oid, &self.row_filter, &self.memberships, self.key_index)
             == (later.oid, &later.row_filter, &later.memberships, later.key_index)
+            && self.object_name_hash == later.object_name_hash
             && (self.files == later.files || is_truncated)
             && self.columns.iter().zip(kept_columns).all(is_same_column)
             && (added_columns.is_empty() || are_added_values_known)

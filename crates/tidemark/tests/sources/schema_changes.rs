@@ -72,6 +72,19 @@ async fn changed_attributes_of_a_composite_type_reach_the_stored_rows() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
+async fn values_that_print_the_name_of_an_object_follow_its_rename_and_drop() {
+    let tables = "CREATE TABLE old (); CREATE ROLE clerk; CREATE TABLE audit (relation regclass, roles regrole[]);
+        ALTER TABLE audit REPLICA IDENTITY FULL; INSERT INTO audit VALUES ('old', '{clerk}'); CREATE PUBLICATION feed FOR TABLE audit";
+    let fixture = Fixture::start(&[tables]).await;
+    for change in
+        ["ALTER TABLE old RENAME TO moved", "ALTER ROLE clerk RENAME TO agent", "DROP TABLE moved", "DELETE FROM audit"]
+    {
+        fixture.check_change(change, "SELECT replace(relation::text, 'public.', ''), roles FROM audit").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
 async fn writes_that_the_publication_omitted_for_a_moment_are_recovered() {
     let fixture = Fixture::start(&[DOCKS, "CREATE PUBLICATION feed FOR TABLE docks"]).await;
     for (before, after) in [
