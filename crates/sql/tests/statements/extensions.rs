@@ -199,7 +199,7 @@ fn unsupported_sql_names_the_construct() {
         ("DECLARE c CURSOR WITH HOLD FOR SELECT 1", "WITH HOLD"),
         ("FETCH BACKWARD 1 FROM c", "BACKWARD"),
         ("COMMIT AND CHAIN", "AND CHAIN"),
-        ("SET ROLE postgres", "ROLE"),
+        ("SET SESSION AUTHORIZATION postgres", "AUTHORIZATION"),
         ("GRANT SELECT ON notes TO PUBLIC WITH GRANT OPTION", "grant option"),
     ] {
         session.assert_error(text, "0A000", construct);

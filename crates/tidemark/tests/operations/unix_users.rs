@@ -74,12 +74,16 @@ async fn no_node_backup_or_restore_dials_the_port_of_another_unix_user() {
     let run_command = |arguments: &[&str]| {
         Command::new(get_binary_path()).current_dir(&own_directory).args(arguments).output().unwrap()
     };
-    wait_until(async || {
-        let output = run_command(&["status", "--address", &address]);
-        output.status.success().then_some(()).ok_or(format!("{output:?}"))
-    })
-    .await;
-    expect_success(run_command(&["status", "--data-dir", directory.path().join("data").to_str().unwrap()]));
+    // The coordinator can answer before it has written the file that `--data-dir` reads.
+    for (flag, target) in
+        [("--address", address.as_str()), ("--data-dir", directory.path().join("data").to_str().unwrap())]
+    {
+        wait_until(async || {
+            let output = run_command(&["status", flag, target]);
+            output.status.success().then_some(()).ok_or(format!("{output:?}"))
+        })
+        .await;
+    }
 
     let expected = "the peer has the user id 65534";
     expect_failure(run_command(&["restore", "backup", "--address", &address]), expected);
