@@ -10,17 +10,23 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 
 - [Backpressure per table](decisions/backpressure.md)
 - [Backup and restore](decisions/backup.md)
+- [Ordered indexes in batches](decisions/batched-ordered-indexes.md)
 - [Benchmark runs before a32ec70](decisions/benchmark-runs.md)
+- [Bounded waits for an overloaded view](decisions/bounded-lag.md)
 - [Large COPY input and large subscription snapshots](decisions/bulk-rows.md)
 - [Validating the catalog at commit](decisions/catalog-validation.md)
 - [Checking where features meet](decisions/checking-feature-intersections.md)
 - [Commits that read the clock](decisions/clock-reads.md)
 - [Columnar batches](decisions/columnar-batches.md)
+- [Operators on batches of columns](decisions/columnar-operators.md)
+- [A compressed changelog](decisions/compressed-changelog.md)
 - [Consensus: the write-ahead log and the rejoin rule](decisions/consensus.md)
 - [The control plane: state-based reports, commands that state results, deadlines instead of aborts](decisions/control-plane.md)
+- [Coordinator membership](decisions/coordinator-membership.md)
 - [One rule for copies, and which read paths stay](decisions/copy-selection.md)
 - [The cost of the fixes for data loss](decisions/cost-of-the-loss-fixes.md)
 - [The CPU time per change](decisions/cost-per-change.md)
+- [The frontend's cost per read](decisions/cost-per-read.md)
 - [The cost of a view per cut](decisions/cost-per-view.md)
 - [Work quotas and one CPU pool](decisions/cpu-pool.md)
 - [Checkpoints only for disk space](decisions/cuts-in-the-log.md)
@@ -29,6 +35,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [DDL and rows in one commit](decisions/ddl-with-rows.md)
 - [Subqueries without correlation](decisions/decorrelation.md)
 - [The identity and the lineage of a deployment](decisions/deployment-identity.md)
+- [Routes to the coordinator leader, and replacing an impaired one](decisions/detours-and-handovers.md)
 - [Differential testing against PostgreSQL](decisions/differential-testing.md)
 - [On-disk format 2](decisions/disk-format-2.md)
 - [Telling a slight overload from a burst](decisions/diverging-delay.md)
@@ -45,6 +52,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Headroom on one machine](decisions/headroom.md)
 - [Retained history above the budget](decisions/history-budget.md)
 - [History on disk, and retained views](decisions/history-on-disk.md)
+- [Idle views sleep on a shared upper](decisions/idle-views.md)
 - [Incarnations](decisions/incarnations.md)
 - [Indexes for more forms of queries](decisions/index-access.md)
 - [`json` text and `char(n)` padding](decisions/json-and-padding.md)
@@ -52,13 +60,16 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Lanes and one health rule](decisions/lanes.md)
 - [Large transactions beside small ones](decisions/large-transactions.md)
 - [The layout of the crates](decisions/layout.md)
+- [Log replicas follow the ingest workers](decisions/log-balance.md)
 - [The throughput and the CPU cost of a log](decisions/log-throughput.md)
 - [The manual is divided by reader, and its examples are tests](decisions/manual.md)
 - [Memory accounts](decisions/memory-accounts.md)
+- [One memory pool per node](decisions/memory-pool.md)
 - [The HTTP port, readiness and the web page](decisions/monitoring.md)
 - [Moving ranges, hot keys and subscribers of serving copies](decisions/moving-ranges.md)
 - [The multi-version store](decisions/multi-version-store.md)
 - [One machine with competing processes](decisions/noisy-host.md)
+- [One fsync for all logs of a worker](decisions/one-fsync-per-worker.md)
 - [One hold type](decisions/one-hold-type.md)
 - [The operations mix](decisions/operations-mix.md)
 - [When an oracle round starts](decisions/oracle-rounds.md)
@@ -72,12 +83,14 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Messages, system calls and failover of peeks and streams](decisions/peek-and-stream-transport.md)
 - [Keeping plans across DDL](decisions/plan-invalidation.md)
 - [Keeping a stale mode with its client in a transaction pool](decisions/pooled-isolation.md)
+- [dbt, Alembic and pg_dump](decisions/postgres-tools.md)
 - [Reads in one round trip](decisions/prefetches.md)
 - [One-shot query execution](decisions/query-execution.md)
 - [One reconciler for splits, moves and rebuilds](decisions/reconciler.md)
 - [Reconnect storms](decisions/reconnect-storms.md)
 - [Regular expressions](decisions/regular-expressions.md)
 - [Rebuilding a view: the present first](decisions/rehydration.md)
+- [Replacing a view under its dependents](decisions/replacing-views.md)
 - [Limits that failed only over time](decisions/resource-limits.md)
 - [Restores that survive disturbances](decisions/restore.md)
 - [Restoring the checks that had become less strict](decisions/restored-checks.md)
@@ -85,21 +98,28 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Retained history waits or stores an error](decisions/retained-history-waits.md)
 - [Ending a subscription when its privileges end](decisions/revocation.md)
 - [Role identity, view owners and values in errors](decisions/role-identity.md)
+- [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Row order in a system of multisets](decisions/row-order.md)
 - [Durations on a timeline that can stop](decisions/running-time.md)
 - [The reference load on separate machines](decisions/separate-machines.md)
 - [Serving copies, direct lookups and the cache](decisions/serving-copies.md)
 - [Serving workers under faults](decisions/serving-workers-under-faults.md)
 - [Which threads serve a session](decisions/session-threads.md)
+- [`SET ROLE`, role settings and default privileges](decisions/set-role.md)
 - [Batches as slices of the receive buffer](decisions/shared-buffers.md)
 - [Catching up with thousands of filtered streams](decisions/shared-catch-up.md)
+- [One stream for the subscribers of a view](decisions/shared-subscriptions.md)
 - [The simulator](decisions/simulator.md)
 - [Moving leadership away from a slow or unreachable leader](decisions/slow-leaders.md)
 - [Error 72000 on a first statement](decisions/snapshot-retries.md)
 - [Snapshots at the present](decisions/snapshots-at-the-present.md)
+- [Sources](decisions/sources.md)
 - [The parser: `sqlparser` or our own](decisions/sql-parser.md)
+- [Transactions of any size](decisions/staged-transactions.md)
+- [The step in load on separate machines](decisions/step-on-separate-machines.md)
 - [Binding stored definitions again](decisions/stored-definitions.md)
 - [Fan-out of a table to hundreds of filtered views](decisions/stream-fanout.md)
+- [Results that are computed while they are sent](decisions/streamed-results.md)
 - [Errors of subqueries that no row needs](decisions/subquery-gates.md)
 - [One encoding of a batch for all its subscribers](decisions/subscriber-encoding.md)
 - [Positions across a restore, and the state of ENVELOPE UPSERT](decisions/subscription-positions.md)
@@ -121,6 +141,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Three classes of work, and large timestamps in chunks](decisions/work-classes.md)
 - [The write protocol: validation, retries and aborts](decisions/write-protocol.md)
 - [Writes in fewer trips](decisions/write-trips.md)
+- [Zones](decisions/zones.md)
 
 ## Bugs
 
@@ -264,6 +285,10 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C187: throttling starts splits for which the workers have no cores](bugs/C187-throttling-starts-splits-that-do-not-fit.md)
 - [C190: an upgrade resolves a `regnamespace` constant again](bugs/C190-upgrade-resolves-schema-constant-again.md)
 - [C200: the catalog's history fills a coordinator's small disk](bugs/C200-catalog-history-fills-a-small-disk.md)
+- [C210: two `regnamespace` constants are ambiguous when a view is planned again](bugs/C210-two-schema-constants-are-ambiguous.md)
+- [C240: reads of an overloaded view time out after its replacement](bugs/C240-replaced-view-does-not-skip.md)
+- [C250: large values and answers exceed the memory limit](bugs/C250-large-values-exceed-the-memory-limit.md)
+- [C290: link-time optimization treats the allocator's tag as out of bounds](bugs/C290-allocator-tag-is-out-of-bounds.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)

@@ -854,3 +854,42 @@ have 4,000 sessions and 800 subscribers. A single figure is one run.
 | Creating a materialized aggregate, until it answers | 80 to 95 ms | 0.87 to 0.99 s |
 | The same for a join that keeps every row | 0.16 to 0.17 s | 2.4 to 2.9 s |
 | `SUBSCRIBE` snapshot of that join | 0.16 to 0.17 s | 1.8 to 2.1 s |
+
+## A step in load on one machine
+
+`taskset -c 0-11 benchmarks/load_step.py target/release/tidemark --low-seconds 10 --high-seconds 45` raises the operations mix from 96,000 to 264,000 changes/s at once,
+and requests splits of 15 of its 30 views. There are 6 million rows and 600 reads/s, views have two replicas, and the ingest workers have 4 of the 12 cores.
+The table covers the 45 s after the step, in three alternating runs. No dashboard failed and no answer was wrong.
+
+| Build | Dashboard p99 in ms | Worst second's write p99 in s | Admitted thousand changes/s | Splits done | Moves | Ingest cores |
+|---|---|---|---|---|---|--:|
+| **`d851bc96`** | **721, 412, 401** | 0.8, 2.1, 2.7 | 261, 259, 252 | 8, 8, 8 | 0, 0, 0 | 3.3 |
+| `a32ec70` | 510, 259, 487 | 4.2, 0.8, 1.1 | 248, 261, 261 | 4, 7, 6 | 5, 5, 5 | 3.7 |
+
+**Both builds miss the latency targets, and the newer one's p99 is no better.** The ingest workers still saturate, 15 to 20 s later than at `a32ec70`.
+Neither build collapses as `a32ec70` did on 39 machines, so these runs do not show that this collapse is fixed.
+
+## 39 machines at a32ec70
+
+Each row is one run of 40 to 75 s at `a32ec70`, with 25,000 reads/s. No recomputed answer was wrong. **All miss the latency targets.**
+
+| Mix, changes/s | Dashboard p50, p99 in ms | Write p50, p99 in ms | `SELECT 1` p99 in ms | Busy cores of 8: ingest, compute |
+|---|---|---|--:|---|
+| **Operations, 600,000** | **5.6, 41** | **71, 197** | 7.0 | 2.3, 2.7 |
+| Operations, raised at once to 1.5 million | **Half fail; nearly all after 35 s** | 10,000, 19,000 | | 6.9, 2.9 |
+| The same with 16 views split beforehand, on other VMs | 33, 266; none fails | 266, 1,212 | 127 | 4.1, 4.6 |
+| Rollups, 1.5 million | 3.7, 23 | 75, 163 | 5.9 | 2.5, 2.4 |
+
+In the second row the coordinator repartitions many views at once. Their snapshots saturate the ingest workers, until all views lag. In the third, one
+frontend lost 2.8 cores to its host, and 600,000 changes/s already had a dashboard p99 of 259 ms.
+
+## The row operators against differential dataflow
+
+`cargo run --release -p tidemark-dataflow --features benchmark --example maintenance`, on one core at `71aec42`. One view over 1 million rows with 100,000
+Zipf(1.0) keys receives 2,000 changes per timestamp, and all outputs are checked to be equal. Figures are thousand changes per CPU-second.
+
+| Query | Tidemark | Differential dataflow 0.26.1 | A loop for this one query |
+|---|---|---|---|
+| `sum` and `count` | 2,674 to 3,083 | 1,032 to 1,097 | 3,850 to 4,344 |
+| A join, then `sum` | 1,606 to 1,766 | 612 to 701 | 4,524 to 4,788, without storing the fact rows |
+| `min` and `max` | 1,512 to 1,604 | 61 to 66 | 1,784 to 1,823 |
