@@ -72,6 +72,7 @@ def main() -> None:
         ProcessPoolExecutor(len(PROBES), multiprocessing.get_context("spawn")) as pool,
     ):
         url = f"postgres://postgres@{cluster.list_sql_addresses()[0]}"
+        subprocess.run(["psql", url, "--quiet", "-c", SCHEMA], check=True)
         subscriber = subprocess.Popen(
             ["psql", url, "-c", "COPY (SUBSCRIBE archive_totals) TO STDOUT"], stdout=subprocess.DEVNULL
         )

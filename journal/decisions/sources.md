@@ -52,7 +52,9 @@ come on top of `tokio-postgres` and a TLS adapter for the snapshot. One small cl
 
 ## Next steps
 
-1. Run `benchmarks/postgres_source.py` and `benchmarks/large_copy.py` with a release build on an idle machine, and put the figures in the docs.
+1. Run `benchmarks/postgres_source.py` and `benchmarks/large_copy.py` with a release build on an idle machine, the second with 10 GB.
+   The [figures so far](../../docs/benchmarks.md#sources-and-large-transactions) are from a debug build. Beside `pgbench` they miss the target of 100 ms at p99, and
+   `pg_recvlogical` always runs first, which may favour the source.
 2. Kafka: add a variant of `Upstream` and a connector that fills the `BatchQueue`. Connections then need an enum.
 3. TTL.
 4. Hydrate the views of a widened column before the commit, as `ALTER TABLE` does. Their reads now wait instead.
