@@ -57,7 +57,7 @@ const REPLACEMENT_BUGS: [PlantedBug; 6] = [
     PlantedBug { name: "old-plan-after-switch", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "idle-path-ungated", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "no-retraction-at-switch", faults: &[(NoFault, Frontend); 2] },
-    PlantedBug { name: "replay-latest-plan", faults: &[(Kill, ReplicatedCompute); 3] },
+    PlantedBug { name: "replay-latest-plan", faults: &[(KillInEachLane, ReplicatedCompute); 3] },
     PlantedBug { name: "stale-inlined-view", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "subscriber-keeps-plan", faults: &[(NoFault, Frontend); 3] },
 ];
