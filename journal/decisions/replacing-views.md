@@ -61,3 +61,5 @@ and a writer, replaced in a loop for 40 s. A replacement of a materialized view 
   waited 5 s for a replay that waits for hydrations. The simulator found it in 2 of 10 seeds.
 - That a staged generation needs only the serving definition. It replays held history at once, and recorded the times of earlier definitions as lost. The third
   replacement within the archive's 5 s then left a gap in retained history: 3 of 14 seeds.
+- That the generation of an expired lease could be cancelled one cut later. The same review took it for a repartition and switched to the uncommitted
+  definition. One seed of the simulator found it, with a clock jump. A lost frontend would do the same, but the checker abandons a schema after an unknown outcome.

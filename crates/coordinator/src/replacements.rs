@@ -22,16 +22,16 @@ pub(crate) fn build_staging_change(operation: StagingOp) -> MetadataChange {
 pub(crate) fn settle_replacements(review: &Review<impl WorkerHealth>) -> Vec<MetadataChange> {
     let (metadata, catalog) = (review.metadata, &review.metadata.catalog);
     let (mut changes, mut last_generation) = (Vec::new(), metadata.last_generation);
-    for (&view, layout) in metadata.layouts.iter() {
-        let layout_changes = list_layout_changes(metadata, view, layout, &mut last_generation);
-        changes.extend(layout_changes.into_iter().map(|change| MetadataChange::ChangeLayout(view, change)));
-    }
     let ended = catalog.list_staged_views().filter(|staged| {
         let number = catalog.get_item(staged.item.id).map(|item| item.revision.definition_number);
         staged.expires_at < metadata.timestamp || number >= Some(staged.item.revision.definition_number)
     });
-    let tokens = BTreeSet::from_iter(ended.map(|staged| staged.token));
-    changes.extend(tokens.into_iter().map(|token| build_staging_change(StagingOp::End { token })));
+    let ended_tokens = BTreeSet::from_iter(ended.map(|staged| staged.token));
+    for (&view, layout) in metadata.layouts.iter() {
+        let layout_changes = list_layout_changes(metadata, view, layout, &ended_tokens, &mut last_generation);
+        changes.extend(layout_changes.into_iter().map(|change| MetadataChange::ChangeLayout(view, change)));
+    }
+    changes.extend(ended_tokens.into_iter().map(|token| build_staging_change(StagingOp::End { token })));
     for (id, end) in catalog.list_definition_ends() {
         let oldest_start = metadata.layouts.get(&id).and_then(|layout| layout.list_generations()[0].valid_from);
         let since = review.compaction.get_partition_since(PartitionId::new(id, 0));
@@ -46,6 +46,7 @@ fn list_layout_changes(
     metadata: &Metadata,
     view: CollectionId,
     layout: &Layout,
+    ended_tokens: &BTreeSet<u64>,
     last_generation: &mut u32,
 ) -> Vec<LayoutChange> {
     let catalog = &metadata.catalog;
@@ -53,6 +54,8 @@ fn list_layout_changes(
     let token = layout.get_pending().and_then(|pending| pending.staging_token);
     let staged = catalog.get_staged_view(view).filter(|staged| Some(staged.token) == token);
     if layout.get_current().valid_from >= Some(item.revision.defined_at) {
+        // A generation must end with its staged definition, or the rest of this review would switch to it as to a repartition.
+        let staged = staged.filter(|staged| !ended_tokens.contains(&staged.token));
         // The generation that starts an archive goes first.
         let is_cancelled = token.is_some() && (staged.is_none() || needs_one_output(item, layout.get_current()));
         return Vec::from_iter(is_cancelled.then_some(LayoutChange::Cancel));

@@ -1,6 +1,7 @@
 //! Partitioning and placement from reported loads.
 
 use tidemark_catalog::metadata::Layout;
+use tidemark_catalog::{CatalogOp, Item, STAGING_LEASE_MS, StagedView, StagingOp};
 use tidemark_protocol::load::PartitionLoad;
 use tidemark_repr::{PartitionId, Stage};
 
@@ -108,6 +109,21 @@ fn a_generation_takes_over_only_once_all_its_workers_have_it() {
     let (layout, switch_time) = (harness.get_layout("docks"), harness.state.last_cut);
     assert_eq!([switch_time - 1, switch_time].map(|time| layout.find_generation(time).get_range_count()), [1, 2]);
     assert_eq!(State::decode(&harness.state.encode().unwrap()).unwrap(), harness.state);
+}
+
+#[test]
+fn a_hydrated_generation_is_cancelled_when_its_staging_lease_expires() {
+    let (mut harness, _) = start_with_views(2, &["docks"]);
+    let catalog = &harness.state.metadata.catalog;
+    let mut item = Item::clone(catalog.find_item("public", "docks").unwrap());
+    item.revision.definition_number += 1;
+    let views = vec![StagedView::new(1, &item.into(), catalog, true)];
+    harness.submit_request(ChangeRequest::ExecuteDdl(vec![CatalogOp::Staging(StagingOp::Start { views })]));
+    harness.run_with_loads(STAGING_LEASE_MS / 2, |_, id, _| build_load(id, 1));
+    assert_eq!(harness.state.metadata.catalog.list_staged_views().next().unwrap().outcome, Some(Ok(())));
+    harness.run_with_loads(STAGING_LEASE_MS, |_, id, _| build_load(id, 1));
+    let layout = harness.get_layout("docks");
+    assert_eq!((layout.get_current().id, layout.list_generations().len()), (0, 1));
 }
 
 #[test]
