@@ -23,7 +23,7 @@ The fault `RollingUpgrade` upgrades half of the nodes, requires the activation t
 It runs in the simulator, and `tidemark-checker upgrade` runs it on two executables.
 
 In one simulated seed, the 30 restarts took under 10 s. The longest gaps were 149 to 163 ms for reads and 879 ms for writes. In one run of development builds on three busy cores,
-they were 481 ms for table reads, 1.8 s for an unreplicated view and 1.8 s for writes. The nodes are killed, so each leader's restart costs an election; a handover on SIGTERM would save that.
+they were 365 ms for table reads, 1.0 s for an unreplicated view and 1.6 s for writes (481 ms, 1.8 s and 1.8 s in an earlier run). The nodes are killed, so each leader's restart costs an election; a handover on SIGTERM would save that.
 
 ## Limits and next steps
 

@@ -31,15 +31,23 @@ async fn a_frontend_is_ready_on_a_detour_but_not_without_any_coordinator() {
     wait_until_rows(&operator, "SELECT status FROM tidemark.nodes WHERE name = 'proxied'", &["down"]).await;
     assert_eq!(frontend.http.fetch_path("/readyz").await.0, 503);
 
-    let leader_index = wait_until(async || fetch_leader_index(&cluster)).await;
-    (0..3).for_each(|index| frontend.set_link_blocked(index, index == leader_index));
-    frontend.http.wait_for_response("/readyz", 200, "ready").await;
-    let (client, connection) = tokio_postgres::connect(&frontend.url, tokio_postgres::NoTls).await.unwrap();
-    tokio::spawn(connection);
-    assert_eq!(
-        query_rows(&client, "CREATE TABLE items (id int); INSERT INTO items VALUES (1); TABLE items").await,
-        ["1"]
-    );
+    // After an election the frontend needs no detour, so only an attempt under one leader counts.
+    wait_until(async || {
+        let leader_index = fetch_leader_index(&cluster)?;
+        (0..3).for_each(|index| frontend.set_link_blocked(index, index == leader_index));
+        frontend.http.wait_for_response("/readyz", 200, "ready").await;
+        let (client, connection) = tokio_postgres::connect(&frontend.url, tokio_postgres::NoTls).await.unwrap();
+        tokio::spawn(connection);
+        query_rows(&client, "DROP TABLE IF EXISTS items").await;
+        assert_eq!(
+            query_rows(&client, "CREATE TABLE items (id int); INSERT INTO items VALUES (1); TABLE items").await,
+            ["1"]
+        );
+        let has_detour = frontend.http.fetch_path("/metrics").await.1.contains("\ntidemark_leader_detour 1");
+        let is_valid = has_detour && fetch_leader_index(&cluster)? == leader_index;
+        is_valid.then_some(()).ok_or(format!("coordinator-{leader_index} no longer leads, or there is no detour"))
+    })
+    .await;
 }
 
 #[tokio::test]
