@@ -24,6 +24,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [The control plane: state-based reports, commands that state results, deadlines instead of aborts](decisions/control-plane.md)
 - [Coordinator membership](decisions/coordinator-membership.md)
 - [One rule for copies, and which read paths stay](decisions/copy-selection.md)
+- [The cores of the main job](decisions/cores-of-the-main-job.md)
 - [The cost of the fixes for data loss](decisions/cost-of-the-loss-fixes.md)
 - [The CPU time per change](decisions/cost-per-change.md)
 - [The frontend's cost per read](decisions/cost-per-read.md)
@@ -288,6 +289,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C210: two `regnamespace` constants are ambiguous when a view is planned again](bugs/C210-two-schema-constants-are-ambiguous.md)
 - [C240: reads of an overloaded view time out after its replacement](bugs/C240-replaced-view-does-not-skip.md)
 - [C250: large values and answers exceed the memory limit](bugs/C250-large-values-exceed-the-memory-limit.md)
+- [C270: a dropped former input can leave a gap in retained history](bugs/C270-dropped-former-input-leaves-history-gap.md)
 - [C290: link-time optimization treats the allocator's tag as out of bounds](bugs/C290-allocator-tag-is-out-of-bounds.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
