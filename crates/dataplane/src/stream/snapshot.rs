@@ -42,6 +42,9 @@ const SMALL_SCAN_BUDGET_BYTES: usize = 16 << 20;
 /// The index entries that a scan reads under one acquisition of the lock.
 const CHUNK_ENTRY_COUNT: usize = 512;
 
+/// A stream's expressions can multiply the size of a scan's step, and a client leaves a worker whose message takes long to arrive.
+const MAX_CHUNK_BYTES: usize = 1 << 20;
+
 /// A pin keeps up to one version of each row and cannot be revoked, so further scans of a partition wait without one.
 const MAX_PINNED_TIME_COUNT: usize = 32;
 
@@ -282,7 +285,7 @@ async fn send_scan(members: Vec<Member>, scan: Scan, as_of: Timestamp) {
     }
 }
 
-/// Sends `errors` and `outputs` as one chunk. An empty one shows that the scan runs.
+/// Sends `errors` and `outputs` in chunks. An empty one shows that the scan runs.
 async fn send_chunk(
     task: &StreamTask,
     contents: SnapshotContents,
@@ -301,7 +304,14 @@ async fn send_chunk(
         rows.push_batch(&output.rows);
         errors.extend(output.errors);
     }
-    let batch = UpdateBatch { timestamp: as_of, rows: rows.finish(), errors };
-    let byte_count = measure_credit_bytes(std::slice::from_ref(&batch));
-    task.send_snapshot_message(StreamResponse::SnapshotChunk { id: task.stream.id, batch }, byte_count).await
+    let send_batch = |batch: UpdateBatch| {
+        let byte_count = measure_credit_bytes(std::slice::from_ref(&batch));
+        task.send_snapshot_message(StreamResponse::SnapshotChunk { id: task.stream.id, batch }, byte_count)
+    };
+    let mut rows = rows.finish();
+    while rows.get_byte_size() > MAX_CHUNK_BYTES && rows.len() > 1 {
+        send_batch(UpdateBatch::new(as_of, rows.split_prefix(MAX_CHUNK_BYTES))).await?;
+        task.wait_for_credit().await;
+    }
+    send_batch(UpdateBatch { timestamp: as_of, rows, errors }).await
 }
