@@ -291,6 +291,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C250: large values and answers exceed the memory limit](bugs/C250-large-values-exceed-the-memory-limit.md)
 - [C270: a dropped former input can leave a gap in retained history](bugs/C270-dropped-former-input-leaves-history-gap.md)
 - [C290: link-time optimization treats the allocator's tag as out of bounds](bugs/C290-allocator-tag-is-out-of-bounds.md)
+- [C291: a view that enlarges its rows never hydrates on a slow link](bugs/C291-large-snapshot-chunk-never-arrives.md)
+- [C292: a frontend misses the report of lost cuts](bugs/C292-frontend-misses-the-report-of-lost-cuts.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
