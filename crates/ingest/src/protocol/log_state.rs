@@ -190,7 +190,10 @@ impl LogState {
             Some((stage, step)) => {
                 self.stages.renew_lease(stage, Stages::compute_lease_end(id.deadline));
                 if let StageStep::Append(index) = step {
-                    let applied = if planted::is_active("chunk-applied-early") { writes.clone() } else { Vec::new() };
+                    // The bug spares a source's first snapshot, without which no run starts.
+                    let is_planted = planted::is_active("chunk-applied-early")
+                        && self.position.is_some_and(|position| position.index > 100);
+                    let applied = if is_planted { writes.clone() } else { Vec::new() };
                     self.stages.insert_chunk(stage, index, std::mem::replace(&mut writes, applied));
                 }
             }
