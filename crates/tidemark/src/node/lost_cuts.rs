@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::lineage_file::wait_for_next_epoch;
+use futures::StreamExt;
 use tidemark_catalog::metadata::Role;
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::{ControlRequest, ControlResponse, RequestId};
@@ -12,8 +13,8 @@ use tidemark_timeline::Lineage;
 use tidemark_timeline::{LostCuts, get_closed_timestamp};
 use tokio::sync::watch;
 
-/// Covers a handshake and one cut. A worker whose report is lost repeats it after its restart.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Covers an election, the node timeout and one cut. A worker whose report is lost repeats it after its restart.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// If `error` is [`LostCuts`], tells the coordinators at `addresses` that it stops the worker `name`.
 pub async fn report_if_lost_cuts(
@@ -40,11 +41,12 @@ pub async fn report_if_lost_cuts(
                 .await
             {
                 Ok(ControlResponse::Expired { last_cut, .. }) => created_at = get_closed_timestamp(last_cut),
-                _ => break,
+                Ok(ControlResponse::Changed(_)) => break,
+                _ => tokio::time::sleep(tidemark_runtime::timing::RETRY_INTERVAL).await,
             }
         }
     });
-    tokio::time::timeout(REPORT_TIMEOUT, futures::future::join_all(calls)).await.ok();
+    tokio::time::timeout(REPORT_TIMEOUT, futures::stream::FuturesUnordered::from_iter(calls).next()).await.ok();
 }
 
 /// Waits until the metadata has the report of a worker, and returns it as an error.
