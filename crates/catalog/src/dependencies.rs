@@ -73,6 +73,7 @@ impl Catalog {
             CatalogOp::CreateCluster { .. } | CatalogOp::AlterCluster { .. } | CatalogOp::SetPartitionCount { .. } => {
                 false
             }
+            CatalogOp::MoveTable { step, .. } => *step == crate::MoveStep::Freeze,
             _ => true,
         }
     }

@@ -129,7 +129,9 @@ pub(crate) fn place_logs(
     let mut loads = Loads::new(metadata, metadata.logs.values().flat_map(|log| &log.replicas));
     let mut leaders = Loads::new(metadata, metadata.logs.values().filter_map(|log| log.replicas.first()));
     let (mut changes, mut replaced_logs) = (Vec::new(), Vec::new());
-    for id in (0..=metadata.catalog.get_max_partition_count()).map(LogId) {
+    let mut required_logs = metadata.catalog.list_used_logs();
+    required_logs.extend(metadata.catalog.list_reserved_logs());
+    for id in required_logs {
         if metadata.logs.contains_key(&id) {
             continue;
         }

@@ -1,7 +1,7 @@
 //! Multi-version indexes and their compaction.
 //!
 //! A [`Partition`] holds one partition of a table or a materialized view. It has one writer and any
-//! number of readers on other threads.
+//! number of readers on other threads. A [`PartitionCopy`] is a cheaper structure for a frontend's cache.
 //!
 //! # Invariant
 //!
@@ -25,6 +25,7 @@
 //! | Current | Packed cells, found through a hash index and by slot | `collection` |
 //! | Superseded after the index's since | The undo log | `history` |
 //! | Older, and seen by a held snapshot | One segment per snapshot | `hold` |
+//! | Current and unchanged since a [`Flush`] | Also, or only, in the [`Run`]s of a table | None |
 //!
 //! # Example
 //!
@@ -50,20 +51,23 @@ mod cell_heap;
 mod chain_shortcuts;
 mod change_block;
 mod changelog;
+mod cold;
+mod copy;
 mod current_rows;
 mod cursor;
 mod error_history;
 mod hash_index;
 mod item_tree;
 mod latest_rows;
-mod lookup;
 mod ordered_index;
 mod partition;
 mod pinned_versions;
 mod row_key;
+mod run;
 mod scan;
 mod selection;
 mod slot_table;
+mod sorted_file;
 mod table;
 mod undo_log;
 mod update_pairs;
@@ -71,9 +75,12 @@ mod upper;
 mod version;
 mod version_page;
 
-pub use lookup::prefetch_lookups;
+pub use cold::{Flush, RowLoader};
+pub use copy::{CopyIndex, CopyMiss, CopyStats, KeyLookup, PartitionCopy, RangeCursor};
 pub use partition::{Change, Changes, Laziness, Partition, PartitionStats, ReadError};
 pub use pinned_versions::SnapshotBytes;
-pub use scan::Scan;
+pub use run::Run;
+pub use scan::{CHUNK_ENTRY_COUNT, Scan};
 pub use selection::{Columns, KeyRange, ScanOrder, Selection};
+pub use sorted_file::{FileFactory, NewFile, SortedFile, StoredFile};
 pub use tidemark_timeline::Retention;

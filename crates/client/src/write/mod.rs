@@ -2,6 +2,7 @@
 
 mod client;
 mod gate;
+mod generations;
 mod reservation;
 mod round_trips;
 mod route;
@@ -9,4 +10,5 @@ mod staging;
 
 pub use client::WriteClient;
 pub use gate::CommitGate;
+pub use generations::repartition_writes;
 pub use reservation::ReadReservation;

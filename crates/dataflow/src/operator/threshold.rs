@@ -65,4 +65,8 @@ impl KeyedOperator for Threshold {
         }
         emitter.flush_rows(output)
     }
+
+    fn list_key_copies(&self, key_index: usize) -> Vec<usize> {
+        vec![key_index]
+    }
 }

@@ -5,8 +5,10 @@ mod group_keys;
 mod harness;
 mod limits;
 mod oracle;
+mod ordered_state;
 mod plans;
 mod snapshots;
+mod transfers;
 
 use harness::{ARITY, Coverage, KEY, NUMERIC, TEXT, VALUE, check_plan, run_plan};
 use plans::*;

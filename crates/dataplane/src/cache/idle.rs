@@ -7,20 +7,24 @@ use parking_lot::Mutex;
 use tidemark_client::IdleReader;
 use tidemark_repr::Timestamp;
 use tidemark_repr::hash::HashMap;
-use tidemark_store::Partition;
+use tidemark_store::PartitionCopy;
+use tokio::sync::Notify;
 
 /// The shared uppers that copies follow, by their ids.
 pub(super) type SharedUppers = Arc<Mutex<HashMap<u64, Arc<AtomicU64>>>>;
 
 pub(super) struct IdleCopy {
-    pub store: Arc<Partition>,
+    pub store: Arc<PartitionCopy>,
     pub shared_uppers: SharedUppers,
+    /// Notified when any shared upper has advanced.
+    pub has_shared_advance: Arc<Notify>,
 }
 
 impl IdleReader for IdleCopy {
     /// Only advances compact a copy, so it stays awake while it has history.
     fn may_sleep(&self) -> bool {
-        self.store.get_written_timestamp() < self.store.get_since()
+        let stats = self.store.get_stats();
+        stats.written_timestamp < stats.since
     }
 
     fn follow_shared_upper(&self, id: u64, upper: Timestamp) {
@@ -31,6 +35,7 @@ impl IdleReader for IdleCopy {
 
     fn advance_shared_upper(&self, id: u64, upper: Timestamp) {
         self.shared_uppers.lock().get(&id).inspect(|shared| shared.store(upper, Ordering::Release));
+        self.has_shared_advance.notify_waiters();
     }
 
     fn leave_shared_upper(&self, id: u64, _upper: Timestamp) {

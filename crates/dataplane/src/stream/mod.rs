@@ -2,6 +2,7 @@
 
 mod admission;
 mod catch_up;
+mod cost_meter;
 mod cursor;
 mod fanout;
 mod idle_sets;

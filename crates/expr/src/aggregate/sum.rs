@@ -376,3 +376,67 @@ impl Moments {
         Ok(if is_root { compute_square_root(variance, variance.get_scale(), arena)? } else { variance }.into())
     }
 }
+
+/// The state of the aggregates of two floats.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct JointMoments {
+    variables: [Moments; 2],
+    /// The bin of a product is the sum of those of its factors.
+    products: Bins,
+}
+
+impl JointMoments {
+    pub fn update(&mut self, arguments: &[Datum<'_>], diff: Diff) {
+        let &[Datum::Float(first), Datum::Float(second), ..] = arguments else { return };
+        // The addition removes the sign of a zero.
+        let values = [first + 0.0, second + 0.0];
+        self.variables.iter_mut().zip(values).for_each(|(moments, value)| moments.update(&Datum::Float(value), diff));
+        if first.is_finite() && second.is_finite() {
+            let [(first_bin, first), (second_bin, second)] = values.map(split_float);
+            self.products.add_big(first_bin + second_bin, &(BigInt::from(first) * second * diff), diff);
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.variables.iter_mut().zip(&other.variables).for_each(|(moments, added)| moments.merge(added));
+        self.products.merge(&other.products);
+    }
+
+    pub fn count_inputs(&self) -> Diff {
+        self.variables[0].values.count_inputs()
+    }
+
+    /// Returns the sum of each variable.
+    pub fn compute_sums(&self) -> SqlResult<[f64; 2]> {
+        let [first, second] = self.variables.each_ref().map(|Moments { values, .. }| match values.sum_non_finite() {
+            Some(total) => Ok(total),
+            None => {
+                let (total, exponent) = values.combine_floats(1);
+                round_to_float(&total, &1.into(), exponent)
+            }
+        });
+        Ok([first?, second?])
+    }
+
+    /// Returns the sums of the squared deviations of each variable from its mean, and then that of their products.
+    pub fn compute_deviations(&self) -> SqlResult<[f64; 3]> {
+        let count = BigInt::from(self.count_inputs());
+        let [first, second, products] = [[0, 0], [1, 1], [0, 1]].map(|indexes| {
+            let factors = indexes.map(|index| &self.variables[index]);
+            if factors.iter().any(|factor| factor.values.sum_non_finite().is_some()) {
+                return Ok(f64::NAN);
+            }
+            let [(left, left_exponent), (right, right_exponent)] =
+                factors.map(|factor| factor.values.combine_floats(1));
+            let exponent = left_exponent + right_exponent;
+            let total = if indexes[0] == indexes[1] {
+                factors[0].squares.combine_floats(2).0
+            } else {
+                let (total, product_exponent) = self.products.combine_floats(1);
+                total << (product_exponent - FLOAT_SHIFT as i64 - exponent).max(0)
+            };
+            round_to_float(&(total * &count - left * right), &count, exponent)
+        });
+        Ok([first?, second?, products?])
+    }
+}

@@ -6,6 +6,7 @@
 mod control;
 mod data;
 mod history;
+mod view_state;
 
 use std::fmt::Write;
 

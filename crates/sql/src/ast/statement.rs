@@ -18,6 +18,8 @@ pub(crate) enum StatementKind {
     Subscribe(Box<Subscribe>),
     Explain { statement: Box<StatementKind>, is_timestamp: bool },
     ExplainMaterializedView(ObjectName),
+    AnalyzeQuery(Arc<Statement>),
+    AnalyzeView(ObjectName),
     Declare { name: String, statement: Box<StatementKind> },
     Prepare { name: String, parameter_types: Vec<ScalarType>, statement: Arc<Statement> },
     Execute { name: String, arguments: Vec<Expr> },
@@ -136,6 +138,8 @@ pub(crate) enum Ddl {
     CreateTable(CreateTable),
     CreateView(Box<CreateView>),
     CreateTableAs(CreateTableAs),
+    /// The creation of a temporary table with `ON COMMIT DROP`.
+    DropOnCommit(Box<Ddl>),
     Refresh(ObjectName),
     /// `LOCK TABLE ... IN ACCESS SHARE MODE`.
     Lock(Vec<ObjectName>),
@@ -213,6 +217,7 @@ pub(crate) enum AlterAction {
         if_not_exists: bool,
     },
     SetRetainHistory(u64),
+    SetTtl(Option<Box<Expr>>),
     SetPartitionCount(Option<u32>),
     SetCluster(String),
     Rename(String),
@@ -262,7 +267,7 @@ pub(crate) struct CreateTableAs {
     pub name: ObjectName,
     pub if_not_exists: bool,
     pub columns: Vec<String>,
-    pub retain_history_ms: u64,
+    pub options: TableOptions,
     pub query: Box<Query>,
     pub query_sql: String,
     pub with_data: bool,
@@ -303,7 +308,13 @@ pub(crate) struct CreateTable {
     /// The table constraints, and the `PRIMARY KEY` and `CHECK` constraints of the columns.
     pub constraints: Vec<Constraint>,
     pub partitioning: Option<(Vec<String>, u32)>,
-    pub retain_history_ms: u64,
+    pub options: TableOptions,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct TableOptions {
+    pub retain_history_ms: Option<u64>,
+    pub ttl: Option<Box<Expr>>,
 }
 
 #[derive(Clone, Debug)]

@@ -14,6 +14,7 @@ mod runtime;
 mod static_catalog;
 mod types;
 
+pub use objects::format_view_definition;
 use std::collections::HashMap;
 use std::sync::LazyLock;
 

@@ -2,6 +2,8 @@
 
 mod renames;
 mod replacements;
+mod table_moves;
+mod temporary_tables;
 
 use tokio_postgres::Client;
 
