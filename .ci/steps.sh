@@ -10,11 +10,9 @@ install_dependencies() {
     ls /usr/lib/postgresql/*/bin/{initdb,pgbench} >/dev/null 2>&1 || packages+=(postgresql)
     [ -f /usr/share/java/postgresql.jar ] || packages+=(libpostgresql-jdbc-java)
     [ -x /usr/sbin/pgbouncer ] || packages+=(pgbouncer)
-    pkg-config --exists openssl || packages+=(libssl-dev pkg-config)
     command -v javac >/dev/null || packages+=(default-jdk-headless)
     command -v npm >/dev/null || packages+=(npm)
     command -v chromium >/dev/null || packages+=(chromium)
-    command -v pgrep >/dev/null || packages+=(procps)
     command -v shellcheck >/dev/null || packages+=(shellcheck)
     command -v systemd-analyze >/dev/null || packages+=(systemd)
     if [ ${#packages[@]} -gt 0 ]; then
@@ -24,10 +22,6 @@ install_dependencies() {
     python3 -m venv "$LINTERS"
     "$LINTERS/bin/pip" install --quiet --disable-pip-version-check -r .ci/requirements.txt -r tests/clients/requirements.txt
     npm install --silent --prefix "$LINTERS" oxlint@1
-}
-
-install_kafka_broker() {
-    nice tests/clients/install_tansu
 }
 
 lint_rust() {
@@ -44,7 +38,7 @@ lint_scripts() {
     python3 docs/generate.py --check
     "$LINTERS/node_modules/.bin/oxlint" --deny-warnings crates tests
     javac -Xlint:all,-path -Werror -d "$LINTERS/java" tests/clients/*.java
-    shellcheck .ci/run .ci/steps.sh tests/clients/{run,install_tansu} benchmarks/*.sh
+    shellcheck .ci/run .ci/steps.sh tests/clients/run benchmarks/*.sh
 }
 
 build_tests() {
@@ -56,15 +50,11 @@ build_simulator() {
     cargo simulate --help
 }
 
-build_planted_binary() {
-    cargo build --quiet --locked --target-dir target/planted --features planted-bugs
-}
-
 run_tests() {
     cargo test --workspace --locked --no-fail-fast --quiet
 }
 
-# The tests that need PostgreSQL, Tansu, a browser, user namespaces or other languages' drivers.
+# The tests that need PostgreSQL, a browser, user namespaces or other languages' drivers.
 run_external_tests() {
     tests/clients/run --skip rewrite_a_large_table --test-threads $((($(nproc) + 1) / 2))
     cargo test --workspace --locked --test postgres -- --ignored
@@ -78,20 +68,17 @@ check_known_issues() {
 
 # Whole clusters in the simulator. Every tenth seed runs twice, and must have the same trace.
 run_simulator() {
+    cargo test --quiet --locked --target-dir target/planted --package tidemark-runtime --features simulation --lib simulation
     cargo simulate suite --seed-count 300 --require-coverage
 }
 
-test_simulated_environment() {
-    nice cargo test --quiet --locked --target-dir target/planted --package tidemark-runtime --features simulation --lib simulation
-}
-
 detect_simulated_bugs() {
-    cargo simulate planted
+    nice cargo simulate planted
 }
 
 # The simulator covers every planted bug. One on real processes shows that the ordinary binary lacks them.
 detect_planted_bug() {
-    build_planted_binary
+    cargo build --quiet --locked --target-dir target/planted --features planted-bugs
     target/debug/tidemark-checker planted --binary "$BINARY" --planted-binary target/planted/debug/tidemark --bug skipped-validation
     # The benchmark must notice a missing oracle round, although one frontend then still gives right answers.
     local report

@@ -90,8 +90,7 @@ def run_benchmark(stack: contextlib.ExitStack, binary: str, row_count: int, repe
         os.kill(sender, signal.SIGSTOP)
         try:
             insert_scans(upstream, row_count)
-            # The second reader of a backlog has warmer caches, so the order alternates.
-            baseline_seconds = measure_recvlogical(programs, url, upstream) if repetition % 2 else None
+            baseline_seconds = measure_recvlogical(programs, url, upstream)
         finally:
             started_at, cpu_seconds = time.monotonic(), cluster.read_cpu_seconds("frontend")
             os.kill(sender, signal.SIGCONT)
@@ -100,7 +99,6 @@ def run_benchmark(stack: contextlib.ExitStack, binary: str, row_count: int, repe
             row_count / (time.monotonic() - started_at),
             cluster.read_cpu_seconds("frontend") - cpu_seconds,
         )
-        baseline_seconds = baseline_seconds or measure_recvlogical(programs, url, upstream)
         print(f"backlog: pg_recvlogical {row_count / baseline_seconds:.0f} rows/s, source {rate:.0f} rows/s", end=", ")
         print(f"{1e6 * cpu_seconds / row_count:.1f} µs of frontend CPU time per row")
     latencies = {"idle": measure_latencies(upstream, client)}
@@ -115,7 +113,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
     parser.add_argument("--row-count", type=int, default=1_000_000)
-    parser.add_argument("--repetition-count", type=int, default=4)
+    parser.add_argument("--repetition-count", type=int, default=3)
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         run_benchmark(stack, arguments.binary, arguments.row_count, arguments.repetition_count)

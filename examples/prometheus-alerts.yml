@@ -39,10 +39,6 @@ groups:
         expr: max by (collection, cause) (tidemark_collection_lag_seconds{cause!="input"}) > 1
         for: 30s
         labels: { severity: page }
-      - alert: ViewFailing
-        expr: max by (origin, sqlstate) (tidemark_view_failing) > 0
-        for: 30s
-        labels: { severity: page }
       - alert: ViewsUnderreplicated
         expr: min by (cluster) (tidemark_underreplicated_views) > 0
         for: 5m

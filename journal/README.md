@@ -8,7 +8,6 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 
 ## Decisions
 
-- [The SQL that a freight team's views needed](decisions/analytic-sql.md)
 - [Backpressure per table](decisions/backpressure.md)
 - [Backup and restore](decisions/backup.md)
 - [Ordered indexes in batches](decisions/batched-ordered-indexes.md)
@@ -24,7 +23,6 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Consensus: the write-ahead log and the rejoin rule](decisions/consensus.md)
 - [The control plane: state-based reports, commands that state results, deadlines instead of aborts](decisions/control-plane.md)
 - [Coordinator membership](decisions/coordinator-membership.md)
-- [Copying a view's state from a replica](decisions/copied-view-state.md)
 - [One rule for copies, and which read paths stay](decisions/copy-selection.md)
 - [The cores of the main job](decisions/cores-of-the-main-job.md)
 - [The cost of the fixes for data loss](decisions/cost-of-the-loss-fixes.md)
@@ -35,7 +33,6 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Checkpoints only for disk space](decisions/cuts-in-the-log.md)
 - [Fused hash operators instead of differential dataflow](decisions/dataflow-operators.md)
 - [DDL among other statements outside a block](decisions/ddl-in-implicit-transactions.md)
-- [DDL with 10,000 views](decisions/ddl-with-many-views.md)
 - [DDL and rows in one commit](decisions/ddl-with-rows.md)
 - [Subqueries without correlation](decisions/decorrelation.md)
 - [The identity and the lineage of a deployment](decisions/deployment-identity.md)
@@ -45,15 +42,12 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Telling a slight overload from a burst](decisions/diverging-delay.md)
 - [Election timeouts from measured delays](decisions/election-timeouts.md)
 - [A restart beside a dead member of a log](decisions/excluding-a-member.md)
-- [Naming a failing view, and what the web page shows of views](decisions/failing-views.md)
 - [The history checker](decisions/fault-checker.md)
 - [The fault harness, and what it found](decisions/fault-harness.md)
-- [The fixed costs of cuts and messages](decisions/fixed-costs-of-cuts.md)
 - [Float functions that give one result on every machine](decisions/float-functions.md)
 - [A limit on the memory of a whole frontend](decisions/frontend-memory.md)
 - [The frontier flood](decisions/frontier-flood.md)
 - [Freezing the stored types of the coordinators](decisions/frozen-stored-types.md)
-- [The full load on separate machines](decisions/full-load-on-separate-machines.md)
 - [Comparing functions with PostgreSQL on generated values](decisions/function-differential.md)
 - [Errors for rows that PostgreSQL never evaluates](decisions/guarded-errors.md)
 - [Headroom on one machine](decisions/headroom.md)
@@ -62,10 +56,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Idle views sleep on a shared upper](decisions/idle-views.md)
 - [Incarnations](decisions/incarnations.md)
 - [Indexes for more forms of queries](decisions/index-access.md)
-- [Join order from keys and statistics](decisions/join-order.md)
-- [Joins without an equality, ranks and running totals](decisions/joins-without-equality.md)
 - [`json` text and `char(n)` padding](decisions/json-and-padding.md)
-- [Kafka sources](decisions/kafka.md)
 - [Strict reads of a lagging view](decisions/lagging-reads.md)
 - [Lanes and one health rule](decisions/lanes.md)
 - [Large transactions beside small ones](decisions/large-transactions.md)
@@ -81,11 +72,9 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [One machine with competing processes](decisions/noisy-host.md)
 - [One fsync for all logs of a worker](decisions/one-fsync-per-worker.md)
 - [One hold type](decisions/one-hold-type.md)
-- [One-shot queries on the columnar operators](decisions/one-shot-operators.md)
 - [The operations mix](decisions/operations-mix.md)
 - [When an oracle round starts](decisions/oracle-rounds.md)
 - [Pacing the oracle](decisions/pacing.md)
-- [Cached copies in packed hash buckets](decisions/packed-cache-copies.md)
 - [Packed rows, and versions that scans skip](decisions/packed-store.md)
 - [Parallel CI](decisions/parallel-ci.md)
 - [Computing a large snapshot](decisions/parallel-snapshots.md)
@@ -120,7 +109,6 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [`SET ROLE`, role settings and default privileges](decisions/set-role.md)
 - [Batches as slices of the receive buffer](decisions/shared-buffers.md)
 - [Catching up with thousands of filtered streams](decisions/shared-catch-up.md)
-- [Shared stages](decisions/shared-stages.md)
 - [One stream for the subscribers of a view](decisions/shared-subscriptions.md)
 - [The simulator](decisions/simulator.md)
 - [Moving leadership away from a slow or unreachable leader](decisions/slow-leaders.md)
@@ -129,7 +117,6 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Sources](decisions/sources.md)
 - [The parser: `sqlparser` or our own](decisions/sql-parser.md)
 - [Transactions of any size](decisions/staged-transactions.md)
-- [Showing why a statement or a view is slow](decisions/statement-timing.md)
 - [The step in load on separate machines](decisions/step-on-separate-machines.md)
 - [Binding stored definitions again](decisions/stored-definitions.md)
 - [Fan-out of a table to hundreds of filtered views](decisions/stream-fanout.md)
@@ -137,13 +124,9 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Errors of subqueries that no row needs](decisions/subquery-gates.md)
 - [One encoding of a batch for all its subscribers](decisions/subscriber-encoding.md)
 - [Positions across a restore, and the state of ENVELOPE UPSERT](decisions/subscription-positions.md)
-- [Moving a table while it is read and written](decisions/table-moves.md)
-- [Tables on disk](decisions/tables-on-disk.md)
-- [Temporary tables](decisions/temporary-tables.md)
 - [Thread priorities on a shared machine](decisions/thread-priorities.md)
 - [The source of time zone rules](decisions/time-zone-data.md)
 - [Telling a torn tail from corruption](decisions/torn-tails.md)
-- [Expiry of rows](decisions/ttl.md)
 - [Mistakes that leave little or no evidence](decisions/undecidable-mistakes.md)
 - [Unknown outcomes: deadlines exist only on the timeline](decisions/unknown-outcomes.md)
 - [Unprepared reads](decisions/unprepared-reads.md)
@@ -310,20 +293,6 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C290: link-time optimization treats the allocator's tag as out of bounds](bugs/C290-allocator-tag-is-out-of-bounds.md)
 - [C291: a view that enlarges its rows never hydrates on a slow link](bugs/C291-large-snapshot-chunk-never-arrives.md)
 - [C292: a frontend misses the report of lost cuts](bugs/C292-frontend-misses-the-report-of-lost-cuts.md)
-- [`TRUNCATE` loads the cold rows](bugs/C300-truncate-loads-cold-rows.md)
-- [A deletion is admitted by the leader's cold rows](bugs/C301-deletion-is-admitted-by-the-leaders-cold-rows.md)
-- [A table larger than memory never moves](bugs/C302-large-table-never-moves.md)
-- [C310: a row above the size limit leaves 512 MiB in its operator](bugs/C310-failed-row-keeps-its-buffer.md)
-- [C330: a shared stage that exceeds a memory limit fails its readers](bugs/C330-shared-stage-exceeds-memory.md)
-- [An array in `EXISTS` failed for a row that a match guards](bugs/C340-array-key-in-exists.md)
-- [The inserts of a keyless source table counted as deletions](bugs/C350-copies-count-as-deletions.md)
-- [A progress table accepted a TTL](bugs/C351-ttl-on-a-progress-table.md)
-- [A slice of expiry went to the wrong partitions after a move](bugs/C352-expiry-misses-moved-partitions.md)
-- [C360: a leader that resumes its term publishes nothing](bugs/C360-resumed-term-waits-for-witnesses.md)
-- [C370: a full worker refuses deletions and `TRUNCATE`](bugs/C370-full-worker-refuses-deletions.md)
-- [C371: a write limit far from the capacity, and a starved view](bugs/C371-write-limit-far-from-capacity.md)
-- [C372: a backslash and a newline change places in a label](bugs/C372-swapped-escapes-in-a-label.md)
-- [C380: a view keeps one partition after SET (PARTITIONS)](bugs/C380-view-keeps-one-partition.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)

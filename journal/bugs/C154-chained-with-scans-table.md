@@ -1,6 +1,6 @@
 # C154: a correlated WITH query that reads another one scans its table
 
-**Found by** the tester of the fix of W98. It is a regression of f6ec0a7, which made all references break ties alike.
+**Open. Found by** the tester of the fix of W98. It is a regression of f6ec0a7, which made all references break ties alike.
 
 **How it shows.** With two references, three key lookups in 300,000 rows take 0.6 to 1 s instead of 3 ms. The answer is right.
 
@@ -8,6 +8,4 @@
 
 **Not tried.** The binder could pass it the shared plans that have a limit or a window. The earlier fix stays, because without it two references can see different rows.
 
-**End.** The rewritten join order removed it, without a change for this case.
-
-**Test.** `two_references_to_a_chained_with_query_look_up_keys`.
+**Test.** An expected failure in `tests/known_issues`: `chained_with_scans_table.py`.

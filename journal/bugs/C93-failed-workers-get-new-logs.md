@@ -15,6 +15,7 @@ retries every second and reports `RemovalFailure`. New logs and replacements pre
 
 **Cost.** One more report in protocol version 3.
 
-**Full disks** can delete files, and so looked healthy while they had no replica. The report, now `DiskFailure`, also covers less than 8 MiB of free space.
+**Limit.** By reading, a disk that deletes files but cannot write them, such as a full one, still looks healthy while it has no replica. A new log with
+a majority on such disks waits for their repair.
 
 **Test.** `unreadable_files::spare_workers_with_failed_disks_are_unready_and_get_no_new_logs` (fencing).

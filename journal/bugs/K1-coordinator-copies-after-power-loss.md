@@ -31,7 +31,3 @@ writes of the other: a tester measured 430 instead of 15 ms at a round trip of 4
 
 **Closed later.** The timeout and the gate for frontends are gone: nothing is published without a majority of the witnesses, and only the leader recovers a
 register. [The decision](../decisions/witness-quorum.md) has the proof and the cost, and `fencing/witnesses.rs` the tests.
-
-**Independent check, once, on real processes.** With two or three of three witnesses down, the `REVOKE` gives 40003. That is right: it is committed but
-unpublished, so either outcome can follow. With one down it is acknowledged, and after the rollback the other two and the frontend exit. The role read
-nothing after any of the three rollbacks.

@@ -30,17 +30,3 @@ Each frontend grew from 160 MiB to 1,280, of which 1,100 are buffers. By reading
 The limit of 1.25 times needs snapshots that stream, and a stalled reader that gives up its backlog and resumes from the workers' history.
 
 **Test.** `hundreds_of_snapshots_stay_exact_while_others_are_released` (store).
-
-## With streamed snapshots
-
-`demo --scenario leaks --mix operations` with 400 leaks, 60 views and 3,000 changes/s for 80 s, once, on 4 cores of a busy VM. No answer was wrong. The dashboard p99 was 70 ms before the leaks
-and 69 with them, which mostly measures the other jobs. **Both memory limits are still missed:**
-
-| Resident MiB | Before | With leaks | After |
-|---|--:|--:|--:|
-| Frontend | 113 | 224, of which buffers 87 | 170 |
-| Compute worker | 78 | 108 | 106 |
-| Ingest worker | 99 | 142 | 134 |
-
-The recovery lasted only 20 s, while a subscription's history is kept for 60, so the last column does not show a leak. The frontends' growth is about 600 kB per leaked session.
-The next step is a stalled subscriber that gives up its backlog after some seconds, and not only when memory is short.

@@ -15,6 +15,3 @@ timestamp of the cut, and says nothing about when it is published.
 An independent check found the first test less strict than the original script: it commits DDL, which does not pass through the write client or a log, and its leader survives.
 `rows_of_a_cut_that_a_later_leader_publishes_after_the_lifetime_are_not_missed` has both. It pauses the two witnesses without the log, and kills the leader.
 The original partition was also repeated on real processes. For 33 s a plain read lacked the row while all three documented checks waited, and after the partition the row was visible.
-
-**Independent check, once, on real processes.** During the partition, the session's next read and another frontend's read `AS OF` the deadline both time out.
-Afterwards both have the row. A plain read in another session still lacks it during the partition, so it is no check of the outcome.

@@ -8,6 +8,3 @@
 
 **Tests.** `the_history_of_a_view_fills_a_small_disk_and_stops_only_its_own_writers` and the same for a table (resource_limits), on 80 MiB with default flags.
 `a_full_archive_refuses_the_writes_to_its_inputs_until_its_retention_is_shortened` and `an_outage_that_exceeds_the_quota_loses_no_time` (history).
-
-**Independent check, once, on real processes.** On a disk of 64 MiB with the default quota, 27 updates of 480 kB were acknowledged, and later ones gave 53100.
-The view had the right row at all 27 times.

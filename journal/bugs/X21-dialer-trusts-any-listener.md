@@ -17,6 +17,3 @@ A unit test covers that lookup, but no run had such a kernel.
 and a later restore would have loaded them. It now follows the rule of `restore`.
 
 **Tests.** `no_node_backup_or_restore_dials_the_port_of_another_unix_user`, which needs root, and `both_lookups_find_the_listener_and_then_the_accepted_socket`.
-
-**Independent check, once, on real processes.** Another Unix user listened on the ports of a killed ingest worker and a killed coordinator, accepting at once or
-after 3 s. It received 3,094 connections and no byte, and root's `backup` refused it.

@@ -49,6 +49,7 @@ The other writer's maximum misses the target of 250 ms. Probably pacing still ma
 
 - A new leader has no healthy costs or rates, so it can throttle for views that were already expensive.
 - Two tables that overload the same views are limited independently, and nothing makes their shares equal.
+- A tester saw four views with a capacity of about 8 rows/s limited to 1 row/s for the first 20 s of a steep overload. The cause was not examined.
 
 ## Latency is not a backlog
 

@@ -893,26 +893,3 @@ Zipf(1.0) keys receives 2,000 changes per timestamp, and all outputs are checked
 | `sum` and `count` | 2,674 to 3,083 | 1,032 to 1,097 | 3,850 to 4,344 |
 | A join, then `sum` | 1,606 to 1,766 | 612 to 701 | 4,524 to 4,788, without storing the fact rows |
 | `min` and `max` | 1,512 to 1,604 | 61 to 66 | 1,784 to 1,823 |
-
-## Costs and restarts at a32ec70
-
-### The cost of a change
-
-CPU time with the operations mix at `a32ec70`, from single runs on a busy machine. One change becomes 24 input and 17 output diffs of views.
-
-| Threads | Fixed cores at 100 cuts/s | µs per further change | Kernel's share |
-|---|--:|--:|--:|
-| Compute pool | 0.55 | 18.5 | 12 % |
-| Compute network | 1.06 | 0.7 | 39 % |
-| Ingest pool | 0.25 | 4.6 | 19 % |
-| Ingest Raft, log and network | 0.34 | 3.3 | 56 % |
-| Frontend | 0.11 | 2.2 | 29 % |
-| Coordinators | 0.52 | 0.2 | 55 % |
-
-### The cost of a read
-
-Under the same conditions, one of the benchmark's read transactions costs 210 to 240 µs at 4,000 per second, and 88 to 130 µs on a saturated frontend.
-
-### Restarts
-
-After a restart of all nodes with 1, 10 and 30 million rows, writes return after 2, 6 and 19 s, and views after 3, 12 and 34 s (`a32ec70`, one run each on a busy machine).

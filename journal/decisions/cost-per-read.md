@@ -60,36 +60,10 @@ A session now stays on the pool with its socket after a commit. Beside one satur
 | Asking only two registers | Not built. It saves one `sendto`, but the slower of two then sets the tail. |
 | Smaller futures on the pipeline's path | Not built. Copying them is 15 % of a profile without LTO, but 5 % with it. |
 
-## With packed copies
-
-[The cache's own structure](packed-cache-copies.md) left this profile of a session thread with the operations mix, at 1,500 reads/s and 6 % misses:
-
-| Share | Work |
-|--:|---|
-| 29 % | The kernel, of which `sendto` is 17 |
-| 12 % | Local steps. The list's `string_agg` is most of it, and the joins are below 1 |
-| 11 % | The cache, of which top-k is 5 |
-| 8 % | The requests of misses |
-| 5 % | `Bind` |
-| 2 % | Checking that plans are valid |
-
-I had expected the 30-way join to need a precompiled form. It does not. A list is sorted three times instead: by its top-k, by the consolidation after it, and by the aggregate.
-
-| Change | Result |
-|---|---|
-| A query that only projects one fetched row skips its pipeline and finishing | Not measured alone. The profile bounds it at 3 % of the mix. |
-| The unnamed statement has a field of its own, and short names are inline | Not measured alone. The name lookups were 2 % of the profile. |
-| Prefetching the plans of all buffered `Bind` messages, one level of pointers at a time | 0.437 and 0.424 cores with it, 0.437 and 0.418 without. Removed. |
-
-Those runs had one session thread per frontend at 2,500 reads/s, which is **170 µs per transaction**, unsaturated, without LTO, at a load average of 50 to 85.
-`compare_postgres.py --clients 64` then gave 7.4 for the join, 3.5 for the pipeline and 1.04 for one `SELECT`, against targets of 12, 8 and 2. Single runs
-differed by a factor of two, and other jobs used the same cores, so these ratios do not replace those of an idle machine.
-
 ## Next steps
 
 The target of 45 µs is not met.
 
-- Measure the saturated cost and the ratios on an idle host with LTO.
-- Let the lowering skip a `TopK` and an aggregate's sort whose input one partition has already ordered.
+- Measure on an idle host with LTO: the saturated cost, the cores and the p99 of `host --mix operations`, and whether serving copies save more than they cost with that mix.
 - Cache each plan's routes. `resolve_partition` and `get_replicas` are 11 % of a read that goes to the workers, which also sets three timers.
-- A subscriber's thread spends 45 % in the kernel, mostly for one `sendto` per cut. Only fewer cuts reduce that.
+- Make the ordered indexes of the cache cheaper to maintain, so that fewer than 1 % of lookups find their copy behind.

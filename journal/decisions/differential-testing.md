@@ -32,22 +32,6 @@ Six bugs were then planted in the planner, one at a time, and the suite ran at i
 Deep random expressions almost never leave a plain column in `WHERE` and `ORDER BY`, so index ranges and pushed limits
 were hardly reached. Now 30 % of the queries are plain lookups and join chains.
 
-The rewrites of [joins without an equality](joins-without-equality.md) got templates, with guarded divisions, `random()` and a security barrier.
-Seven more planted bugs, at 17 seeds, showed that 204 random views contain only one or two of each form that is rewritten in views alone.
-Each round now has 12 further views from those templates, and one condition was replaced, whose guard the rewrite kept anyway.
-
-| Planted bug | Differences at first | Afterwards |
-|---|--:|--:|
-| A branch of an `OR` repeats the matches of earlier ones | 43 | |
-| The condition of a left join reduces an outer join on its left | 284 | |
-| A division passes a security barrier | 24 | |
-| A volatile predicate moves | 33 | |
-| An as-of join ignores its limit | 0 | 2 |
-| An `OR` is split although a branch can fail | 0 | 15 |
-| `dense_rank` is bounded like `rank` | 0 | 25 |
-
-Without planted bugs, 160 further seeds had no difference in 35,774 queries and 19,170 reads of views, 60 of the seeds with partitioned views.
-
 ## Results
 
 | Run | Compared | Differences |

@@ -18,4 +18,10 @@ The alternatives were rejected by argument.
 
 Doubling three workers with eight logs takes 12 moves, which is the minimum.
 
-Logs are now [removed](../bugs/K32-logs-are-never-removed.md), and tables [move](table-moves.md) between them.
+## Next steps
+
+1. **Removing logs (K32).** A log's identifier is its partition index plus one, so a later table would use a removed identifier again. A worker that was down during
+   the removal would then open its old files as the new log. So logs first need identifiers that are never reused, with a map from partitions to logs in the catalog.
+   A worker must then also delete directories that the metadata no longer lists, and the archives of views must leave a log before it is removed.
+2. **Moving a hot table, and changing its partitions,** need the same map, and a handover of a partition's rows at one cut.
+3. **C93.** A worker should report its free disk space, so that a full disk without logs counts as a disk error.

@@ -62,4 +62,5 @@ The cost of the allocator's total was not measured. It is one thread-local compa
 - Coordinators measure their memory, but nothing reacts: the catalog has its own bounds.
 - A message is allocated when it arrives, and a statement is parsed and planned before it asks the pool.
 - The snapshots of a view's inputs must fit its worker whole, also for a small aggregate.
+- `DELETE` fetches whole rows although it needs only keys.
 - A shortage on a compute worker delays no writer. It spills, refuses and then stops a view.

@@ -43,15 +43,3 @@ All figures are from a machine with other builds and tests on it.
   now follow the tests, and the fault tests run one cluster per four cores. Before the merge, their nine clusters had the 32 cores to themselves.
 - At a load average of 190, `a_subscriber_that_stops_reading…` outlasted the idle timeout of its transaction, which it now disables.
   `each_statement_of_a_string_has_its_own_timeout` failed too, and still calibrates on elapsed time.
-
-## Reassigning cores
-
-With 85 planted bugs, the simulator's two steps ended last while most cores were idle. They now run in sequence, and get the cores of the other steps when those end.
-The steps after the builds took 1,578 s before and 1,347 s after, in one run each on a shared machine. That includes two further changes, which were not timed alone:
-
-- The binary with planted bugs is built with the others.
-- Bugs with equal scenarios share one control run: 55 instead of 85.
-
-The search for a planted bug ends after 48 seeds instead of 8, because `import-forgets-errors` first shows in seed 6.
-
-A seed did not become cheaper. The profiles of three seeds are flat: `memmove` has 3 %, allocation 2 %, and no other symbol more than 1.5 %.

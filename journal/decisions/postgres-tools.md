@@ -9,10 +9,8 @@ dbt failed at its first model, and Alembic at 11 of 15 operations.
 With `RENAME`, `REFRESH` and `CREATE TABLE AS`, 3 of 5 steps of a project equalled PostgreSQL. The second run failed: dbt predicts what `DROP ... CASCADE` removes
 from `pg_depend`, which was empty. The package has materializations with names of their own, because dbt lets a package override a built-in one only behind a flag.
 
-A project of 457 models with the package, on a development build and a few rows: changing the model below 451 others took 24 s for the whole `dbt run`. It replaced
-only that view. A reader of two dependents had no error and took at most 3.2 ms, and a subscriber three levels up got exactly the difference.
-
-Incremental models and snapshots need [temporary tables](temporary-tables.md).
+Incremental models need temporary tables, which are not built. They need a schema for each session, a place in the search path, and removal after the loss of a
+frontend and in a restore.
 
 ## ADD PRIMARY KEY
 
@@ -32,6 +30,7 @@ Its statements were logged on PostgreSQL and replayed, which showed all missing 
 
 ## Next steps
 
-1. A statement that changes a type with a rewrite, on the steps of `ADD PRIMARY KEY`.
-2. Renaming a column of a materialized view hydrates it again, although its dataflow is the same.
-3. The history of the catalog stores a whole item for each comment and owner.
+1. Temporary tables.
+2. A statement that changes a type with a rewrite, on the steps of `ADD PRIMARY KEY`.
+3. Renaming a column of a materialized view hydrates it again, although its dataflow is the same.
+4. The history of the catalog stores a whole item for each comment and owner.

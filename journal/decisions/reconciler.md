@@ -110,8 +110,7 @@ processes reach the memory rule.
 
 - **One readiness rule.** Three tests still decide when something may leave: a worker's `is_incomplete` for a new replica, `Range::is_readable` for an old one, and `find_transition` for a generation.
   If replicas reported their since, the leader could compare intervals with holds in one function. An old generation would then leave 10 s after its successor's snapshot, not after the switch.
-  A generation with another definition must stay exempt, because it cannot answer for earlier times. Merely sharing a function does not work: a worker counts the holds of subscribers until it has
-  restored their changes, and the leader does not know that of a successor generation. With the same holds, every subscribed view would keep two generations for `--resume-history`.
+  A generation with another definition must stay exempt, because it cannot answer for earlier times.
 - **One scan for all ranges of a generation.** They need one timestamp, and a scan must then serve several connections without waiting for the slowest. By the cost model,
   that saves under a third of the sources' time for four ranges, and nothing where the ranges align with the table's partitions.
 - **The cost at the offered rate.** Closed-loop writers do not show it, so a throttled view may be split twice.

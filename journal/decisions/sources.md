@@ -14,7 +14,8 @@ The proposal was a new record type with `(source, shard, epoch, from, to)`, chec
 | That record | Several batches in flight | Offsets and epochs in the log state, the coordinator's state, checkpoints and backups |
 | **A progress table that each batch reads and writes** | No new durable state. The existing validation is the single decider, for one log or many. Backups have the offset | One batch in flight |
 
-One batch in flight is 1 MiB per commit and publication, about 50 MB/s at 20 ms, which is above what one `walsender` decodes.
+One batch in flight is 1 MiB per commit and publication, about 50 MB/s at 20 ms, which is above what one `walsender` decodes. Kafka's partitions can have a row and a
+committer each; the read must then be of that key, not of the partition.
 
 The committer waits for the publication before the next batch, not only before it confirms. The validation compares timestamps, so a batch on top of a cut
 that is later rolled back would pass it and leave a gap.
@@ -51,8 +52,11 @@ come on top of `tokio-postgres` and a TLS adapter for the snapshot. One small cl
 
 ## Next steps
 
-1. Repeat the [benchmarks](../../docs/benchmarks.md#sources-and-large-transactions) on an idle machine, with a `COPY` of 10 GB. The p99 of 154 ms beside `pgbench` was
-   from a debug build; a release build has 59 ms without any tuning.
-2. Hydrate the views of a widened column before the commit, as `ALTER TABLE` does. Their reads now wait instead.
-3. Stream `RETURNING`, `ON CONFLICT`, and a second large write to one table in a transaction. They must still fit in memory.
-4. The simulator would not notice an offset that is confirmed before its commit, because the counter forgets nothing. It needs a simulated upstream with state.
+1. Run `benchmarks/postgres_source.py` and `benchmarks/large_copy.py` with a release build on an idle machine, the second with 10 GB.
+   The [figures so far](../../docs/benchmarks.md#sources-and-large-transactions) are from a debug build. Beside `pgbench` they miss the target of 100 ms at p99, and
+   `pg_recvlogical` always runs first, which may favour the source.
+2. Kafka: add a variant of `Upstream` and a connector that fills the `BatchQueue`. Connections then need an enum.
+3. TTL.
+4. Hydrate the views of a widened column before the commit, as `ALTER TABLE` does. Their reads now wait instead.
+5. Stream `UPDATE`, `ON CONFLICT`, and a second large `INSERT` of one transaction. They must still fit in memory.
+6. The simulator would not notice an offset that is confirmed before its commit, because the counter forgets nothing. It needs a simulated upstream with state.

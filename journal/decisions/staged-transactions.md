@@ -20,16 +20,6 @@ transaction have no such limit, and must still appear at one timestamp.
 A log applied one bulk write at a time, so a 10 GB load would have stopped the large writes of every other table. They now overlap. Unlimited overlap could
 prevent checkpoints forever, so new ones start only while the first of a period is still running.
 
-## Chunks on disk, `UPDATE` and `CREATE TABLE AS`
-
-Since tables have moved to disk, chunks wait in a temporary file, which a bulk write reads a slice at a time. Reading them back at the cut would have been one line, but
-would stop the whole log. An open stage now takes no memory from other tables, and admission asks for twice the size of a transaction instead of three times.
-**The commit is still not bounded:** rows leave memory only after a checkpoint, which cannot be taken inside one timestamp, and that timestamp is one batch of the changelog.
-Bounding it means sorting the chunks into a run, and serving that timestamp's changes from a file.
-
-A streamed `UPDATE` cannot check a new key when it sees it, because a later batch may vacate it. The buckets of `COPY` now have counts: +1 for a new key, +1 if the table has it,
-and -1 for a vacated one. `CREATE TABLE AS` did not stream because any DDL or write of the transaction forbade that; now only changes of the query's inputs do.
-
 ## Wrong guesses
 
 - "The leader may forget a stage's keys after any answer but `Aborted`." `CatalogChanged` is retried too. The retry then looked like a change of leader, was

@@ -39,9 +39,6 @@ any size up to 1 GiB, and should not lose that at 4 MiB. The scan keeps 24 bytes
 
 The export is slower because partitions are read in turn and each row is hashed. The join's time was that of the attempt to run it whole, so a query whose `LIMIT` does not reach its scan now makes that attempt with 64 KiB.
 
-Release builds do not show the slower export. One million such rows took 1.24, 1.35 and 1.19 s at `a32ec70`, which buffers them, and 1.56, 1.23 and 1.19 s streamed, without LTO. The servers used
-0.66 to 0.92 and 0.70 to 0.88 CPU-seconds. The builds ran one after the other on four busy cores. With spare cores, reading the partitions in turn may still cost time.
-
 ## What failed
 
 The first version cut the merged rows of an ordered scan into chunks by size. Rows that tied in the index's column then fell into two chunks, and `ORDER BY due, id` had 82 of 20,000 rows out of order. A chunk now ends after its ties.

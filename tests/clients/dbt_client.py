@@ -17,10 +17,6 @@ MODELS = {
     "as_view": ("'view'", f"select * from {SEED}"),
     "as_table": ("'table', indexes=[{'columns': ['depot']}]", "select * from {{ ref('as_view') }}"),
     "as_materialized": ("'materialized_view'", "select * from {{ ref('as_table') }}"),
-    "as_incremental": (
-        "'incremental', unique_key='id'",
-        f"select * from {SEED} {{% if is_incremental() %}} where id >= 3 {{% endif %}}",
-    ),
     "heavy": ("'live_view'", f"select * from {SEED} where weight > 1"),
     "loads": (LOADS_CONFIG, "select depot, sum(weight) as load from {{ ref('heavy') }} group by depot"),
     "total": ("'live_materialized_view'", "select sum(load)::int as total from {{ ref('loads') }}"),
@@ -37,7 +33,6 @@ def write_project(directory, info):
     column = {"name": "depot", "data_tests": ["unique", "not_null"]}
     models = {"+persist_docs": {"relation": True, "columns": True}}
     flags = {"send_anonymous_usage_stats": False}
-    snapshot = {"unique_key": "id", "strategy": "check", "check_cols": "all"}
     files = {
         "dbt_project.yml": {"name": "freight", "profile": "freight", "flags": flags, "models": models},
         "profiles.yml": {"freight": {"target": "test", "outputs": {"test": output}}},
@@ -46,11 +41,8 @@ def write_project(directory, info):
             "version": 2,
             "models": [{"name": "loads", "description": "By depot", "columns": [column]}],
         },
-        "snapshots/parcels.yml": {
-            "snapshots": [{"name": "as_snapshot", "relation": "ref('parcels')", "config": snapshot}]
-        },
     }
-    for name in ["models", "seeds", "snapshots"]:
+    for name in ["models", "seeds"]:
         (directory / name).mkdir()
     for name, contents in files.items():
         (directory / name).write_text(json.dumps(contents))
@@ -72,12 +64,11 @@ def main():
 
         write_model(directory, "loads", LOADS_CONFIG, MODELS["loads"][1].replace("sum(weight)", "sum(2 * weight)"))
         connection.execute("INSERT INTO parcels VALUES (4, 'cph', 1)")
-        for command in ["run", "snapshot"]:
-            subprocess.run(["dbt", command, "--quiet"], cwd=directory, check=True, stdout=sys.stderr)
+        subprocess.run(["dbt", "run", "--quiet"], cwd=directory, check=True, stdout=sys.stderr)
         assert sorted(row[1:] for row in subscriber.execute("FETCH 2 changes")) == [(-1, 35), (1, 70)]
     replaced = connection.execute("SELECT name FROM tidemark.objects WHERE replaced_at IS NOT NULL").fetchall()
     assert replaced == [("loads",)], replaced
-    for name in ["as_view", "as_table", "as_materialized", "as_incremental", "as_snapshot"]:
+    for name in ["as_view", "as_table", "as_materialized"]:
         assert connection.execute(f"SELECT count(*), sum(weight) FROM {name}").fetchall() == [(4, 36)], name
     assert connection.execute("SELECT obj_description('loads'::regclass)").fetchall() == [("By depot",)]
 

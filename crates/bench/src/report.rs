@@ -69,22 +69,13 @@ pub struct Report {
     notes: MessageCounts,
 }
 
-fn build_timeline(record: &RunRecord) -> BTreeMap<Measure, BTreeMap<u64, Quantiles>> {
-    let mut timeline = BTreeMap::<Measure, BTreeMap<u64, Quantiles>>::new();
-    for ((measure, second), latencies) in &record.timeline {
-        timeline.entry(*measure).or_default().insert(*second, Quantiles::from_latencies(latencies));
-    }
-    timeline
-}
-
 impl Report {
-    /// Returns only the quantiles of each second. Unlike a report, they need not cover all driver processes.
-    pub fn build_timeline(record: &RunRecord) -> impl Serialize + use<> {
-        build_timeline(record)
-    }
-
     /// Recomputes the sampled answers of `record` and summarizes it.
     pub fn build(record: &RunRecord) -> anyhow::Result<Self> {
+        let mut timeline = BTreeMap::<Measure, BTreeMap<u64, Quantiles>>::new();
+        for ((measure, second), latencies) in &record.timeline {
+            timeline.entry(*measure).or_default().insert(*second, Quantiles::from_latencies(latencies));
+        }
         Ok(Self {
             profile: record.profile.clone(),
             mix: record.profile.mix,
@@ -96,7 +87,7 @@ impl Report {
                 .iter()
                 .map(|(measure, all)| (*measure, Quantiles::from_latencies(all)))
                 .collect(),
-            timeline: build_timeline(record),
+            timeline,
             errors: record.errors.clone(),
             verification: verify_run(record)?,
             usage: record.usage.clone(),

@@ -6,7 +6,7 @@ use crate::history::ObjectVersion;
 use crate::*;
 
 /// The name of one schema during a swap. No identifier is empty.
-const SWAP_SCHEMA_NAME: &str = "";
+const TEMPORARY_SCHEMA_NAME: &str = "";
 
 impl Catalog {
     /// Applies [`CatalogOp::RenameItem`].
@@ -16,10 +16,7 @@ impl Catalog {
         name: &QualifiedName,
         timestamp: Timestamp,
     ) -> SqlResult<()> {
-        let schema = &self.require_item(id)?.name.schema;
-        if *schema != name.schema && (is_temporary_schema(schema) || is_temporary_schema(&name.schema)) {
-            return Err(SqlError::unsupported("moving a relation into or out of a temporary schema"));
-        }
+        self.require_item(id)?;
         let indexes = self.list_indexes(id).map(|(index, _)| index).filter(|index| index.name.schema != name.schema);
         let move_index =
             |index: &Arc<Item>| (index.id, QualifiedName { item: index.name.item.clone(), ..name.clone() });
@@ -69,7 +66,7 @@ impl Catalog {
             let message = format!("cannot swap schema \"{first}\" with itself");
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
         }
-        let steps = [(first, SWAP_SCHEMA_NAME), (second, first), (SWAP_SCHEMA_NAME, second)];
+        let steps = [(first, TEMPORARY_SCHEMA_NAME), (second, first), (TEMPORARY_SCHEMA_NAME, second)];
         steps.into_iter().try_for_each(|(name, new_name)| self.rename_schema(name, new_name, timestamp))
     }
 
@@ -148,7 +145,6 @@ impl Catalog {
             stored.defaults.clone_from(&table.defaults);
             stored.checks.clone_from(&table.checks);
             stored.key_name.clone_from(&table.key_name);
-            stored.ttl = table.ttl;
             Ok(())
         })
     }

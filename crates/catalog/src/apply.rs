@@ -214,9 +214,9 @@ pub enum CatalogOp {
         /// The expected views.
         views: BTreeSet<CollectionId>,
     },
-    /// Sets or resets the `PARTITIONS` option of a materialized view, or requests the move of a table.
+    /// Sets or resets the `PARTITIONS` option of a materialized view.
     SetPartitionCount {
-        /// The view or the table.
+        /// The view.
         id: CollectionId,
         /// The number, or `None` to let the coordinator choose.
         partition_count: Option<u32>,
@@ -298,15 +298,6 @@ pub enum CatalogOp {
         column: Option<usize>,
         /// The text.
         comment: Option<String>,
-    },
-    /// Advances a generation of a table. Only the coordinator and the copier of a move submit it.
-    MoveTable {
-        /// The table.
-        id: CollectionId,
-        /// The generation.
-        generation: u32,
-        /// What happens to it.
-        step: MoveStep,
     },
 }
 
@@ -462,7 +453,6 @@ impl Catalog {
             CatalogOp::SetRetainHistory { id, retain_history_ms } => {
                 self.alter_item(*id, timestamp, |item| set_retention(item, *retain_history_ms, timestamp))?;
             }
-            &CatalogOp::MoveTable { id, generation, step } => self.apply_move_step(id, generation, step, timestamp)?,
             CatalogOp::SetPartitionCount { id, partition_count } => {
                 self.alter_item(*id, timestamp, |item| set_partition_count(item, *partition_count))?;
             }
@@ -568,7 +558,6 @@ impl Catalog {
     ) -> SqlResult<()> {
         let mut item = Item::clone(self.require_item(id)?);
         change(&mut item)?;
-        self.check_persistence(&item)?;
         if let Some(table) = item.as_table() {
             item.create_sql = format_create_table(&item, table);
         }
@@ -603,7 +592,6 @@ impl Catalog {
     /// Fails unless the dependencies and the cluster of `item` exist.
     pub(crate) fn check_definition(&self, item: &Item) -> SqlResult<()> {
         item.dependencies.iter().try_for_each(|id| self.require_item(*id).map(drop))?;
-        self.check_persistence(item)?;
         match &item.kind {
             ItemKind::MaterializedView(view) if !self.clusters.contains_key(&view.cluster) => {
                 Err(build_dropped_cluster_error(view.cluster))
@@ -632,7 +620,6 @@ impl Catalog {
         }
         let ids = BTreeSet::from_iter(dropped.iter().map(|item| item.id));
         ids.iter().for_each(|id| self.remove_replacements(*id));
-        ids.iter().for_each(|id| _ = self.table_moves.remove(id));
         ids.into_iter().for_each(|id| self.write_version(ObjectVersion::Item(id, None), timestamp));
         Ok(())
     }
@@ -654,11 +641,7 @@ impl Catalog {
     fn create_schema(&mut self, name: &str, owner: &str, timestamp: Timestamp) -> SqlResult<()> {
         self.check_unused_schema_name(name)?;
         self.require_role(owner)?;
-        let grants = match is_temporary_schema(name) {
-            // Only its session can name it, under any role.
-            true => Grants::from([(PUBLIC_ROLE.to_owned(), [Privilege::Usage, Privilege::Create].into())]),
-            false => self.collect_default_grants(owner, &[DefaultScope::Schemas]),
-        };
+        let grants = self.collect_default_grants(owner, &[DefaultScope::Schemas]);
         let schema =
             Schema { comment: None, oid: self.allocate_oid(), owner: owner.to_owned(), grants, items: OrdMap::new() };
         self.write_version(ObjectVersion::Schema(name.to_owned(), Some(Arc::new(schema))), timestamp);
@@ -838,9 +821,6 @@ fn set_retention(item: &mut Item, retain_history_ms: u64, timestamp: Timestamp) 
 }
 
 fn set_partition_count(item: &mut Item, partition_count: Option<u32>) -> SqlResult<()> {
-    if let ItemKind::Table(table) = &mut item.kind {
-        return table_moves::request_partition_count(table, &item.name, partition_count);
-    }
     let ItemKind::MaterializedView(view) = &mut item.kind else {
         return Err(SqlError::internal(format!("item {} is not a materialized view", item.id)));
     };

@@ -1,7 +1,7 @@
 //! The placement of archives, which keep the history that `RETAIN HISTORY` requires on disk.
 //!
 //! Each partition of a table has an archive on the replicas of its log. A view has one archive, whatever its
-//! generations, on the replicas of the default log. It is named by the view's partition in generation 0.
+//! generations, on the replicas of the default log. An archive is named by its partition in generation 0.
 
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, Stage, Timestamp};
 
@@ -12,10 +12,8 @@ use crate::{Catalog, Item};
 impl Item {
     /// Lists the archives of this collection.
     pub fn list_archives(&self) -> impl Iterator<Item = PartitionId> {
-        let generations = self.as_table().into_iter().flat_map(|table| table.list_generations());
-        let of_view = self.as_materialized_view().map(|_| PartitionId::new(self.id, 0));
-        let archives = generations.flat_map(|generation| generation.list_partitions(self.id)).chain(of_view);
-        archives.take_while(|_| self.get_retain_history_ms() > 0)
+        let archive_count = if self.get_retain_history_ms() > 0 { self.get_partition_count() } else { 0 };
+        (0..archive_count).map(|index| PartitionId::new(self.id, index))
     }
 }
 
@@ -38,9 +36,6 @@ impl Metadata {
     pub fn find_archive(&self, partition: PartitionId) -> Option<PartitionId> {
         let is_split = self.get_generation(partition).is_some_and(|view| view.count_partitions(Stage::Output) > 1);
         let item = self.catalog.get_item(partition.collection).filter(|_| partition.stage == Stage::Output)?;
-        if item.as_table().is_some() {
-            return item.list_archives().find(|archive| *archive == partition);
-        }
         let is_known = partition.generation == 0 || self.get_generation(partition).is_some();
         item.list_archives().nth(partition.index as usize).filter(|_| is_known && !is_split)
     }

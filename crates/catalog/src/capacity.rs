@@ -16,8 +16,8 @@ const MAX_RESTORED_CATALOG_BYTES: usize = 768 << 20;
 const MAX_GROWTH_FACTOR: usize = 4;
 /// A verifier of the usual length counts as no growth, so that passwords can be changed in a full catalog.
 const MAX_USUAL_VERIFIER_BYTES: usize = 256;
-/// Higher identifiers stand for shared stages, and for the exchanges of a [`PhysicalPlan`](crate::PhysicalPlan).
-const MAX_ID: u32 = crate::sharing::FIRST_STAGE_ID;
+/// Higher identifiers stand for the exchanges of a [`PhysicalPlan`](crate::PhysicalPlan).
+const MAX_ID: u32 = u32::MAX - (1 << 16);
 
 /// Returns the size of `value` in a message between nodes.
 pub fn count_message_bytes(value: &impl Serialize) -> usize {

@@ -66,12 +66,7 @@ impl CollectionGraph for Metadata {
             self.has_collection(**id) && current.is_some_and(|item| !item.dependencies.contains(id))
         };
         let other_inputs = BTreeSet::from_iter(others.flat_map(|item| &item.dependencies).filter(is_additional));
-        let stages = self.layouts.get(&collection).into_iter().flat_map(|layout| layout.list_shared_stages());
-        current.into_iter().flat_map(|item| &item.dependencies).chain(other_inputs).copied().chain(stages)
-    }
-
-    fn list_copied_tables(&self) -> impl Iterator<Item = (CollectionId, Timestamp)> {
-        self.catalog.list_table_moves().map(|(table, running)| (table, running.started_at))
+        current.into_iter().flat_map(|item| &item.dependencies).chain(other_inputs).copied()
     }
 
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)> {

@@ -53,8 +53,6 @@ pub enum CatalogCondition {
     RevisionNumber { id: CollectionId, number: u32 },
     /// The item `id` has no other owner than `owner`.
     ItemOwner { id: CollectionId, owner: String },
-    /// `generation` of `table` accepts writes.
-    TableGeneration { table: CollectionId, generation: u32 },
 }
 
 impl CatalogCondition {
@@ -201,12 +199,6 @@ impl Catalog {
             ItemOwner { id, owner } => self
                 .get_item(*id)
                 .map_or(Ok(()), |item| check_unchanged(item.owner == *owner, "the owner of", &item.name)),
-            TableGeneration { table, generation } => {
-                if self.is_written_generation(*table, *generation) && !self.is_frozen(condition) {
-                    return Ok(());
-                }
-                check_unchanged(false, "the partitions of", &self.require_item(*table)?.name)
-            }
             Not(negated) if self.check_condition(negated).is_err() => Ok(()),
             Not(_) => Err(build_concurrent_ddl_error("a privilege was granted")),
             RestoreCount(count) if *count == self.restores.count => Ok(()),

@@ -64,12 +64,6 @@ fn replace_unloadable_parts(value: &mut Value, errors: &mut Vec<SqlError>) -> Sq
         set_field(value, "expression", Some(convert_value(&ScalarExpr::Error(error.clone()))?));
         errors.push(error);
     }
-    // A `DataflowPlan`, which the optimizer can derive again.
-    if !value["optimized_plan"].is_nil()
-        && !convert_value(&value["optimized_plan"]).is_ok_and(|plan: RelationExpr| !has_load_error(&plan))
-    {
-        set_field(value, "optimized_plan", None);
-    }
     // A `View` or a `MaterializedView`.
     if value["query_sql"].is_str()
         && let Some(error) = find_load_error::<RelationExpr>(&value["plan"])
@@ -77,7 +71,6 @@ fn replace_unloadable_parts(value: &mut Value, errors: &mut Vec<SqlError>) -> Sq
         let arity = value["columns"].as_array().map_or(0, Vec::len);
         set_field(value, "plan", Some(convert_value(&build_failing_plan(arity, error.clone()))?));
         set_field(value, "order", None);
-        set_field(value, "dataflow_plan", None);
         errors.push(error);
     }
     // A `StagePlan`. Its error makes `remove_unusable_stages` remove all stages of its generation.

@@ -73,7 +73,6 @@ impl Catalog {
             CatalogOp::CreateCluster { .. } | CatalogOp::AlterCluster { .. } | CatalogOp::SetPartitionCount { .. } => {
                 false
             }
-            CatalogOp::MoveTable { step, .. } => *step == crate::MoveStep::Freeze,
             _ => true,
         }
     }

@@ -1,9 +1,8 @@
 //! The statement that creates a table in its current state.
 
 use tidemark_expr::quote_identifier;
-use tidemark_repr::{Datum, Interval};
 
-use crate::{Item, QualifiedName, Table, Ttl};
+use crate::{Item, QualifiedName, Table};
 
 impl Item {
     /// Returns the names of the stored `columns` as a list in SQL.
@@ -20,10 +19,7 @@ pub fn format_create_table(item: &Item, table: &Table) -> String {
         let columns = item.format_columns(table.partition_columns.iter().copied());
         format!(" PARTITION BY HASH ({columns}) PARTITIONS {count}")
     });
-    let (name, options) = (
-        format_name(&item.name),
-        format_options(format_retention(item).into_iter().chain(table.ttl.map(|ttl| format_ttl(item, ttl))).collect()),
-    );
+    let (name, options) = (format_name(&item.name), format_options(Vec::from_iter(format_retention(item))));
     format!("CREATE TABLE {name} ({}){}{options}", format_elements(item, table), partitioning.unwrap_or_default())
 }
 
@@ -43,14 +39,6 @@ pub fn format_retention(item: &Item) -> Option<String> {
         0 => None,
         duration_ms if duration_ms % 1000 == 0 => Some(format!("RETAIN HISTORY FOR '{}s'", duration_ms / 1000)),
         duration_ms => Some(format!("RETAIN HISTORY FOR '{duration_ms}ms'")),
-    }
-}
-
-fn format_ttl(item: &Item, Ttl { column, months, days, microseconds }: Ttl) -> String {
-    let name = item.format_columns([column]);
-    match (months, days, microseconds) {
-        (0, 0, 0) => format!("TTL = {name}"),
-        _ => format!("TTL = {name} + INTERVAL '{}'", Datum::Interval(Interval { months, days, microseconds })),
     }
 }
 

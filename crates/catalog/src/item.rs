@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_expr::{Mfp, RelationExpr, ScalarExpr};
 use tidemark_repr::{ClusterId, CollectionId, Column, Datum, Row, RowRef, TimeZone, Timestamp, compute_partition};
 
-use crate::{Revision, RowOrder, Ttl, ViewEnvironment};
+use crate::{Revision, RowOrder, ViewEnvironment};
 
 /// The name of an item.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -103,7 +103,7 @@ impl fmt::Display for ItemType {
 }
 
 /// A table.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     /// All stored columns, the hidden key included.
     pub columns: Vec<Column>,
@@ -115,9 +115,6 @@ pub struct Table {
     pub partition_columns: Vec<usize>,
     /// The number of partitions, or `None` for an unpartitioned table.
     pub partition_count: Option<u32>,
-    /// Its generations.
-    #[serde(default)]
-    pub layout: crate::TableLayout,
     /// The default of each column.
     pub defaults: Vec<Option<StoredExpr>>,
     /// The `CHECK` constraints.
@@ -137,9 +134,6 @@ pub struct Table {
     pub formerly_nullable_columns: BTreeSet<usize>,
     /// How long history stays readable.
     pub retain_history_ms: u64,
-    /// When a row expires.
-    #[serde(default)]
-    pub ttl: Option<Ttl>,
 }
 
 impl Table {
@@ -213,9 +207,6 @@ pub struct MaterializedView {
     /// Whether some replacement has changed `key_columns`.
     #[serde(default)]
     pub has_replaced_key: bool,
-    /// The optimized form of `plan`.
-    #[serde(default)]
-    pub dataflow_plan: crate::DataflowPlan,
 }
 
 /// A view.
@@ -355,11 +346,6 @@ impl Item {
     pub fn find_fixed_partition(&self, mfp: &Mfp) -> Option<u32> {
         let table = self.as_table()?;
         Some(compute_partition(mfp.find_fixed_values(&table.partition_columns)?, table.partition_count?))
-    }
-
-    /// Returns the `TTL` of a table, if it has one.
-    pub fn get_ttl(&self) -> Option<Ttl> {
-        self.as_table()?.ttl
     }
 
     /// Returns the `RETAIN HISTORY` duration of a collection, or 0.

@@ -225,13 +225,8 @@ impl Metadata {
         self.layouts.contains_key(&partition.collection) && self.get_generation(partition).is_none()
     }
 
-    /// Returns whether a read at `timestamp` that earlier metadata has sent to `partition` belongs to another generation.
-    pub fn is_misrouted(&self, partition: PartitionId, timestamp: Timestamp) -> bool {
-        self.is_retired(partition) || self.catalog.find_redirect(partition, timestamp).is_some()
-    }
-
     /// Lists the partitions that hold the rows of `partition` at `timestamp`. That is `partition` itself, unless it stands
-    /// for a whole view, or has a [redirect](crate::Redirect), whose partitions can have other rows too.
+    /// for a whole view.
     pub fn resolve_partition(
         &self,
         partition: PartitionId,
@@ -239,11 +234,8 @@ impl Metadata {
     ) -> impl ExactSizeIterator<Item = PartitionId> + Clone + use<> {
         let layout = self.layouts.get(&partition.collection).filter(|_| partition == partition.get_logical_id());
         let (generation, indexes) = match layout.map(|layout| layout.find_generation(timestamp)) {
-            Some(generation) => (generation.id, (0..generation.count_partitions(Stage::Output)).step_by(1)),
-            None => match self.catalog.find_redirect(partition, timestamp) {
-                Some(redirect) => (redirect.target.id, redirect.list_indexes()),
-                None => (partition.generation, (partition.index..partition.index + 1).step_by(1)),
-            },
+            Some(generation) => (generation.id, 0..generation.count_partitions(Stage::Output)),
+            None => (partition.generation, partition.index..partition.index + 1),
         };
         indexes.map(move |index| PartitionId { generation, index, ..partition })
     }

@@ -12,10 +12,8 @@ mod archives;
 mod capacity;
 mod collection_graph;
 mod conditions;
-mod connections;
 mod copies;
 pub mod copy_selection;
-mod dataflow_plan;
 mod decode;
 mod default_grants;
 mod dependencies;
@@ -26,7 +24,6 @@ mod guards;
 mod history;
 mod item;
 mod layout;
-mod log_slots;
 pub mod metadata;
 mod migration;
 mod parts;
@@ -37,14 +34,9 @@ mod replacement;
 mod reservations;
 mod restore;
 mod row_order;
-mod sharing;
 mod source_operations;
 mod sources;
 mod stage_limits;
-mod table_layout;
-mod table_moves;
-mod temporary;
-mod ttl;
 mod witness_set;
 mod zones;
 
@@ -59,8 +51,6 @@ pub use apply::{CatalogOp, GrantTarget, RoleOptions};
 pub use apply::{SYSTEM_SCHEMAS, build_dependency_error, check_column_count};
 pub use capacity::{CatalogCapacity, count_message_bytes};
 pub use conditions::{CatalogCondition, RelationScope};
-pub use connections::{Connection, Credentials, KafkaConnection, PostgresConnection, SaslOptions, Secret, SslMode};
-pub use dataflow_plan::{CollectionStatistics, DataflowPlan, Statistics};
 pub use decode::{build_failing_plan, decode_with_definitions, has_load_error, is_failing_plan};
 pub use default_grants::{DefaultGrant, DefaultScope};
 pub use dependencies::CatalogDependencies;
@@ -70,7 +60,6 @@ pub use guards::build_concurrent_ddl_error;
 pub use history::{MAX_HISTORY_BYTES, build_unreadable_error};
 pub use item::*;
 pub use layout::check_partition_count;
-pub use log_slots::FIRST_DEDICATED_SLOT;
 pub use parts::find_input_arities;
 pub use physical_plan::{HotKeys, PhysicalPlan, StagePlan};
 pub use privileges::list_privileged_roles;
@@ -80,13 +69,8 @@ pub use replacement::{Revision, STAGING_LEASE_MS, StagedView, StagingOp};
 pub use reservations::IdKind;
 pub use restore::RestoreStep;
 pub use row_order::{OrderOrigin, RowOrder};
-pub use sharing::{SharedStage, Subplan, list_subplans};
 pub use source_operations::{SourceOp, TableRequest, TableSelection, build_source_table};
-pub use sources::{Envelope, Source, SourceCatalog, SourceTable, Upstream};
-pub use table_layout::{Redirect, TableGeneration, TableLayout};
-pub use table_moves::{MoveAttempts, MoveStep, TableMove};
-pub use temporary::{TEMPORARY_SCHEMA_ALIAS, TemporarySchema, is_temporary_schema};
-pub use ttl::Ttl;
+pub use sources::{Credentials, PostgresConnection, Secret, Source, SourceCatalog, SourceTable, SslMode, Upstream};
 
 /// The schema of a new catalog.
 pub const DEFAULT_SCHEMA: &str = "public";
@@ -96,8 +80,6 @@ pub const DEFAULT_ROLE: &str = "postgres";
 pub const DEFAULT_ROLE_OID: u32 = 10;
 /// The name of the only database.
 pub const DATABASE_NAME: &str = "postgres";
-/// Its object identifier.
-pub const DATABASE_OID: u32 = 5;
 /// The grantee that stands for every role.
 pub const PUBLIC_ROLE: &str = "public";
 /// The predefined role that may read every relation.
@@ -146,15 +128,6 @@ pub struct Catalog {
     dependents: graph::DependentIndex,
     #[serde(default)]
     sources: Arc<SourceCatalog>,
-    /// The current log of each slot whose first log was removed.
-    #[serde(default)]
-    slot_logs: OrdMap<u32, LogId>,
-    #[serde(default)]
-    routing_version: u64,
-    #[serde(default)]
-    table_moves: OrdMap<CollectionId, MoveAttempts>,
-    #[serde(default)]
-    shared_stages: OrdMap<CollectionId, SharedStage>,
     /// See [`Self::with_privileges_of`].
     #[serde(skip)]
     current: Option<Arc<Catalog>>,
@@ -205,10 +178,6 @@ impl Default for Catalog {
             replacements: replacement::Replacements::default(),
             dependents: graph::DependentIndex::default(),
             sources: Arc::default(),
-            slot_logs: OrdMap::new(),
-            routing_version: 0,
-            table_moves: OrdMap::new(),
-            shared_stages: OrdMap::new(),
             current: None,
         }
     }
@@ -225,9 +194,9 @@ impl Catalog {
         self.last_invalidation_version
     }
 
-    /// Returns the item or the [shared stage](SharedStage) with identifier `id`.
+    /// Returns the item with identifier `id`.
     pub fn get_item(&self, id: CollectionId) -> Option<&Arc<Item>> {
-        self.items.get(&id).or_else(|| Some(&self.get_shared_stage(id)?.item))
+        self.items.get(&id)
     }
 
     /// Returns the item `name` of `schema`.
@@ -246,7 +215,7 @@ impl Catalog {
 
     /// Returns a catalog that has only the items `ids`, and finds them only by [`Self::get_item`].
     pub fn extract_items(&self, ids: impl IntoIterator<Item = CollectionId>) -> Self {
-        let items = ids.into_iter().filter_map(|id| Some((id, self.get_item(id)?.clone()))).collect();
+        let items = ids.into_iter().filter_map(|id| Some((id, self.items.get(&id)?.clone()))).collect();
         Self { version: self.version, items, ..Self::default() }
     }
 
@@ -293,6 +262,12 @@ impl Catalog {
     pub fn is_temporal(&self, id: CollectionId) -> bool {
         let mut items = self.list_transitive_dependencies(id).into_iter();
         items.any(|item| item.as_materialized_view().is_some_and(|view| view.is_temporal))
+    }
+
+    /// Returns the log of a table partition, or `None` if the collection is no table.
+    pub fn get_log(&self, partition: PartitionId) -> Option<LogId> {
+        let table = self.get_item(partition.collection)?.as_table()?;
+        Some(table.partition_count.map_or(metadata::Metadata::DEFAULT_LOG, |_| LogId(partition.index + 1)))
     }
 
     /// Returns the schema `name`.

@@ -183,9 +183,9 @@ pub struct Metadata {
     pub nodes: Arc<BTreeMap<NodeId, Arc<NodeDescriptor>>>,
     /// The logs. One is absent until enough ingest workers have registered.
     pub logs: Arc<BTreeMap<LogId, LogDescriptor>>,
-    /// The partitions of each materialized view. Versions share their unchanged parts.
+    /// The partitions of each materialized view.
     #[serde(default)]
-    pub layouts: Arc<imbl::OrdMap<CollectionId, Layout>>,
+    pub layouts: Arc<BTreeMap<CollectionId, Layout>>,
     /// The serving copies.
     #[serde(default)]
     pub copies: Arc<BTreeMap<CollectionId, CopyDescriptor>>,
@@ -234,10 +234,6 @@ pub enum MetadataChange {
     SetCoordinatorCount(usize),
     /// Raises the cluster version.
     SetClusterVersion(u32),
-    /// Removes a log that has no table.
-    RemoveLog(LogId),
-    /// Adds or removes a shared stage. An addition uses up the next generation number.
-    SetSharedStage(CollectionId, Option<crate::SharedStage>),
 }
 
 /// The changes that lead from the previous metadata version to `version`.
@@ -281,16 +277,8 @@ impl Metadata {
             MetadataChange::SetLog(log, descriptor) => {
                 Arc::make_mut(&mut self.logs).insert(*log, descriptor.clone());
             }
-            MetadataChange::RemoveLog(log) => {
-                Arc::make_mut(&mut self.logs).remove(log);
-                Arc::make_mut(&mut self.catalog).remove_log(*log);
-            }
             MetadataChange::SetPlacement(view, nodes) => self.set_placement(*view, nodes),
             MetadataChange::ChangeLayout(view, change) => self.change_layout(*view, change, timestamp),
-            MetadataChange::SetSharedStage(id, stage) => {
-                self.last_generation += u32::from(stage.is_some());
-                Arc::make_mut(&mut self.catalog).set_shared_stage(*id, stage.clone());
-            }
             MetadataChange::SetThrottles(..) => {}
         }
         Ok(())
@@ -334,10 +322,7 @@ impl Metadata {
     pub fn list_partitions(&self, collection: CollectionId) -> impl Iterator<Item = PartitionId> + use<> {
         let (generation, count) = match self.layouts.get(&collection).map(Layout::get_current) {
             Some(current) => (current.id, current.count_partitions(Stage::Output)),
-            None => self
-                .catalog
-                .get_item(collection)
-                .map_or((0, 0), |item| (item.get_partition(0).generation, item.get_partition_count())),
+            None => (0, self.catalog.get_item(collection).map_or(0, |item| item.get_partition_count())),
         };
         (0..count).map(move |index| PartitionId { collection, generation, stage: Stage::Output, index })
     }

@@ -20,9 +20,6 @@ pub struct PhysicalPlan {
     pub columns: Option<Vec<usize>>,
     /// The keys that the plan spreads over all partitions.
     pub hot_keys: HotKeys,
-    /// The [shared stage](crate::SharedStage) that the plan reads in place of one of its subplans.
-    #[serde(default)]
-    pub shared_stage: Option<CollectionId>,
 }
 
 /// The operators between two exchanges.
@@ -52,12 +49,6 @@ impl StagePlan {
 }
 
 impl PhysicalPlan {
-    /// Returns the plan that runs `relation` in one partition.
-    pub fn new_unsplit(relation: RelationExpr) -> Self {
-        let output = StagePlan { relation, is_split: false };
-        Self { exchanges: Vec::new(), output, columns: None, hot_keys: HotKeys::new(), shared_stage: None }
-    }
-
     /// Returns the plan of `stage`.
     pub fn get_stage(&self, stage: Stage) -> Option<&StagePlan> {
         match stage {
@@ -78,7 +69,6 @@ impl PhysicalPlan {
             },
             columns: None,
             hot_keys: self.hot_keys.clone(),
-            shared_stage: self.shared_stage,
         }
     }
 

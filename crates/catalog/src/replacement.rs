@@ -92,7 +92,6 @@ impl StagedView {
             let mut input = Item { create_sql: String::new(), ..Item::clone(input) };
             if let ItemKind::MaterializedView(view) = &mut input.kind {
                 (view.plan, view.query_sql) = (tidemark_expr::RelationExpr::new_unit(), String::new());
-                view.dataflow_plan = Default::default();
             }
             Arc::new(input)
         };
@@ -113,7 +112,6 @@ impl MaterializedView {
     /// Returns whether the workers of `other` compute this view.
     pub fn has_same_dataflow(&self, other: &Self) -> bool {
         (&self.plan, &self.key_columns, self.cluster) == (&other.plan, &other.key_columns, other.cluster)
-            && self.dataflow_plan == other.dataflow_plan
     }
 }
 

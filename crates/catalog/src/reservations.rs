@@ -29,7 +29,7 @@ pub enum IdKind {
 pub(crate) struct Reservations {
     /// The latest reservations with their tokens, oldest first.
     ids: VecDeque<(u64, Range<u32>)>,
-    /// The highest argument of [`CatalogOp::ReserveLogs`], until one of its logs is removed.
+    /// The highest argument of [`CatalogOp::ReserveLogs`].
     partition_count: u32,
 }
 
@@ -62,15 +62,10 @@ impl Catalog {
         self.reservations.ids.iter().find(|(candidate, _)| *candidate == token).map(|(_, ids)| ids.clone())
     }
 
-    /// Lists the logs that [`CatalogOp::ReserveLogs`] has requested.
-    pub fn list_reserved_logs(&self) -> impl Iterator<Item = LogId> {
-        (1..=self.reservations.partition_count).map(|slot| self.get_slot_log(slot))
-    }
-
-    /// Ends the reservation of the logs from `first_slot` on.
-    pub(crate) fn release_logs(&mut self, first_slot: u32) {
-        let reservations = Arc::make_mut(&mut self.reservations);
-        reservations.partition_count = reservations.partition_count.min(first_slot.saturating_sub(1));
+    /// Returns the highest partition count of a table, including tables whose rows wait for their logs.
+    pub fn get_max_partition_count(&self) -> u32 {
+        let partition_counts = self.list_items().filter_map(|item| item.as_table()?.partition_count);
+        partition_counts.fold(self.reservations.partition_count, Ord::max)
     }
 
     fn get_next_id_mut(&mut self, kind: IdKind) -> &mut u32 {

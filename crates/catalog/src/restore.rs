@@ -6,9 +6,9 @@
 
 use std::ops::Range;
 
+use tidemark_expr::RelationExpr;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 
-use crate::dataflow_plan::translate_plan_ids;
 use crate::*;
 
 /// One step of a restore.
@@ -278,10 +278,12 @@ pub(crate) fn set_id_offset(item: &mut Item, id_offset: u32) {
     match &mut item.kind {
         ItemKind::Table(_) => {}
         ItemKind::Index(index) => index.on = translate_id(index.on),
-        ItemKind::View(View { plan, .. }) => translate_plan_ids(plan, translate_id),
-        ItemKind::MaterializedView(MaterializedView { plan, dataflow_plan, .. }) => {
-            translate_plan_ids(plan, translate_id);
-            dataflow_plan.translate_ids(translate_id);
+        ItemKind::View(View { plan, .. }) | ItemKind::MaterializedView(MaterializedView { plan, .. }) => {
+            plan.visit_mut(&mut |relation| {
+                if let RelationExpr::Get { collection, .. } = relation {
+                    *collection = translate_id(*collection);
+                }
+            });
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, Column, Row, ScalarType, SqlError, SqlResult, SqlState, Timestamp};
 
-use crate::sources::{build_connection_type_error, build_undefined_error};
+use crate::sources::build_undefined_error;
 use crate::*;
 
 /// The tables that a statement adds to a source.
@@ -20,12 +20,6 @@ pub struct TableRequest {
     pub owner: String,
     /// `None` for `FOR ALL TABLES`.
     pub selections: Option<Vec<TableSelection>>,
-    /// The columns that the statement declares for a topic.
-    #[serde(default)]
-    pub columns: Vec<Column>,
-    /// The indexes of their primary key.
-    #[serde(default)]
-    pub key_columns: Vec<usize>,
 }
 
 /// One element of `FOR TABLES`.
@@ -46,7 +40,7 @@ pub enum SourceOp {
     /// Creates a secret if it `is_new`, and otherwise replaces its value.
     SetSecret { name: String, value: Secret, is_new: bool },
     /// The same for a connection.
-    SetConnection { name: String, connection: Connection, is_new: bool },
+    SetConnection { name: String, connection: PostgresConnection, is_new: bool },
     /// Drops a secret, and with `cascade` its connections.
     DropSecret { name: String, cascade: bool },
     /// Drops a connection, and with `cascade` its sources.
@@ -62,15 +56,7 @@ pub enum SourceOp {
     /// Drops a source with its tables, and with `cascade` their views.
     Drop { name: String, cascade: bool },
     /// Stores the `state` of the connector that runs `version` of a source, and applies its `operations` to the tables.
-    /// The tables then have their first snapshot, unless that `is_partial`.
-    RecordState {
-        name: String,
-        version: u64,
-        state: String,
-        operations: Vec<CatalogOp>,
-        #[serde(default)]
-        is_partial: bool,
-    },
+    RecordState { name: String, version: u64, state: String, operations: Vec<CatalogOp> },
     /// Stops `version` of a source.
     Stop { name: String, version: u64, error: String },
     /// Forgets a dropped source whose slots are gone.
@@ -102,7 +88,6 @@ pub fn build_source_table(
         hidden_key,
         partition_columns: Vec::new(),
         partition_count: None,
-        layout: TableLayout::default(),
         checks: Vec::new(),
         key_name: format!("{}_pkey", name.item),
         padding: Row::default(),
@@ -110,7 +95,6 @@ pub fn build_source_table(
         dropped_columns: BTreeSet::new(),
         formerly_nullable_columns: BTreeSet::new(),
         retain_history_ms: 0,
-        ttl: None,
     };
     Ok(CatalogOp::CreateItem {
         name: name.clone(),
@@ -154,40 +138,24 @@ impl Catalog {
         Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message).with_hint("Change the upstream, or use DROP SOURCE."))
     }
 
-    /// Returns whether `table` differs from the table `id` only in its `TTL`, and no change from its source needs a stored row.
-    fn is_permitted_ttl_change(&self, id: CollectionId, table: &Table) -> bool {
-        let (Some(source), stored) = (self.sources.find_writer(id), self.get_item(id)) else { return false };
-        let has_whole_rows =
-            matches!(source.upstream, Upstream::Kafka { envelope: Envelope::None | Envelope::Upsert, .. });
-        id != source.progress_table
-            && (has_whole_rows || source.get_error_table() == Some(id))
-            && stored
-                .and_then(|item| item.as_table())
-                .is_some_and(|stored| Table { ttl: table.ttl, ..stored.clone() } == *table)
-    }
-
     /// Refuses an `operation` that would take a table from its source.
     pub(crate) fn check_source_tables(&self, operation: &CatalogOp) -> SqlResult<()> {
         match operation {
-            CatalogOp::AlterTable { id, table } if self.is_permitted_ttl_change(*id, table) => Ok(()),
-            CatalogOp::AddColumn { table: id, .. }
-            | CatalogOp::AlterTable { id, .. }
-            | CatalogOp::SetPartitionCount { id, .. } => self.check_no_source(*id),
+            CatalogOp::AddColumn { table: id, .. } | CatalogOp::AlterTable { id, .. } => self.check_no_source(*id),
             CatalogOp::DropItems { ids, .. } => {
-                let is_required =
-                    |id: &CollectionId| self.sources.list_sources().any(|source| source.requires_table(*id));
-                ids.iter().copied().find(is_required).map_or(Ok(()), |id| self.check_no_source(id))
+                let mut progress_tables = self.sources.list_sources().map(|source| source.progress_table);
+                progress_tables.find(|id| ids.contains(id)).map_or(Ok(()), |id| self.check_no_source(id))
             }
             _ => Ok(()),
         }
     }
 
-    /// Removes the tables that the last operation has dropped from their sources. A source ends with a table that it requires.
+    /// Removes the tables that the last operation has dropped from their sources. A source ends with its progress table.
     pub(crate) fn forget_dropped_source_tables(&mut self, timestamp: Timestamp) {
         for name in Vec::from_iter(self.sources.sources.keys().cloned()) {
             // The drop of one source also runs this function.
             let Ok(source) = self.sources.require_source(&name).cloned() else { continue };
-            let result = if source.list_table_ids().any(|id| self.get_item(id).is_none() && source.requires_table(id)) {
+            let result = if self.get_item(source.progress_table).is_none() {
                 self.change_sources(&SourceOp::Drop { name, cascade: true }, timestamp)
             } else if source.tables.iter().any(|table| self.get_item(table.id).is_none()) {
                 let tables = source.tables.iter().filter(|table| self.get_item(table.id).is_some()).cloned().collect();
@@ -229,10 +197,8 @@ impl Catalog {
 
     /// Has the slots of `source` dropped, unless they belong to the deployment of a backup.
     fn release_upstream(&mut self, source: &Source) -> SqlResult<()> {
-        if let Upstream::Postgres { connection, .. } = &source.upstream
-            && !source.is_restored
-        {
-            let credentials = self.sources.resolve_postgres_connection(connection)?;
+        if let Some(connection) = source.upstream.get_connection().filter(|_| !source.is_restored) {
+            let credentials = self.sources.resolve_connection(connection)?;
             Arc::make_mut(&mut self.sources).dropped_sources.insert(source.token, credentials);
         }
         Ok(())
@@ -261,17 +227,13 @@ impl Catalog {
                 set_object(&mut sources.secrets, "secret", &name, value, is_new)?
             }
             SourceOp::SetConnection { name, connection, is_new } => {
-                let has_other_type = |old| std::mem::discriminant(old) != std::mem::discriminant(&connection);
-                if !is_new && sources.connections.get(&name).is_some_and(has_other_type) {
-                    return Err(build_connection_type_error(&name));
-                }
                 set_object(&mut sources.connections, "connection", &name, connection, is_new)?;
                 sources.resolve_connection(&name)?;
             }
             SourceOp::DropSecret { name, cascade } => {
                 let users = sources
                     .list_connections()
-                    .filter(|(_, connection)| connection.get_password_secret() == Some(&name));
+                    .filter(|(_, connection)| connection.password_secret.as_ref() == Some(&name));
                 let drops = users.map(|(name, _)| SourceOp::DropConnection { name: name.into(), cascade }).collect();
                 self.drop_dependents(format!("secret {name}"), drops, cascade, timestamp)?;
                 Arc::make_mut(&mut self.sources)
@@ -329,14 +291,12 @@ impl Catalog {
                     timestamp,
                 )?;
             }
-            SourceOp::RecordState { name, version, state, operations, is_partial } => {
+            SourceOp::RecordState { name, version, state, operations } => {
                 let mut source = Source::clone(sources.require_version(&name, version)?);
                 // Its tables are not protected while it is absent.
                 sources.sources.remove(&name);
                 operations.iter().try_for_each(|operation| self.apply(operation, timestamp))?;
-                for table in source.tables.iter_mut().filter(|_| !is_partial) {
-                    table.loaded_at.get_or_insert(timestamp);
-                }
+                source.tables.iter_mut().for_each(|table| table.loaded_at = table.loaded_at.or(Some(timestamp)));
                 source.state = Some(state);
                 Arc::make_mut(&mut self.sources).sources.insert(name, Arc::new(source));
             }

@@ -6,22 +6,75 @@
 //! of such a table. A dropped source stays listed until its upstream has released what it kept for it.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, Timestamp};
 
-use crate::{Connection, Credentials, KafkaConnection, QualifiedName, Secret};
+use crate::QualifiedName;
 
-/// How the records of a topic change its table.
+/// A value that no message, log or system relation shows.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Secret(String);
+
+impl Secret {
+    /// Wraps `value`.
+    pub fn new(value: String) -> Self {
+        Self(value)
+    }
+
+    /// Returns the value, which may go only to the upstream.
+    pub fn expose_value(&self) -> &str {
+        &self.0
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("<secret>")
+    }
+}
+
+/// How much of TLS a connection requires, as in libpq.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Envelope {
-    /// Each record is a further row.
-    None,
-    /// Each record replaces the row with its key, and one without a value deletes that.
-    Upsert,
-    /// Each record is a change event of Debezium.
-    Debezium,
+pub enum SslMode {
+    /// No TLS.
+    Disable,
+    /// Any certificate, unless the connection names an authority.
+    Require,
+    /// A certificate from a trusted authority.
+    VerifyCa,
+    /// Such a certificate for the host.
+    VerifyFull,
+}
+
+/// The way to a PostgreSQL database.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PostgresConnection {
+    /// A DNS name or an IP address.
+    pub host: String,
+    /// The TCP port.
+    pub port: u16,
+    /// The upstream role.
+    pub user: String,
+    /// The name of the secret with its password.
+    pub password_secret: Option<String>,
+    /// The upstream database.
+    pub database: String,
+    /// The use of TLS.
+    pub ssl_mode: SslMode,
+    /// The trusted certificates in PEM format, instead of those of the operating system.
+    pub certificate_authority: Option<String>,
+}
+
+/// A connection with the value of its secret.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Credentials {
+    /// The connection.
+    pub connection: PostgresConnection,
+    /// Its password.
+    pub password: Option<Secret>,
 }
 
 /// What a source follows.
@@ -36,31 +89,15 @@ pub enum Upstream {
     },
     /// `LOAD GENERATOR COUNTER`.
     Counter,
-    /// A Kafka topic with JSON records.
-    Kafka {
-        /// The name of the connection.
-        connection: String,
-        /// The name of the topic.
-        topic: String,
-        /// The meaning of its records.
-        envelope: Envelope,
-    },
-    /// `LOAD GENERATOR KEY VALUE`.
-    KeyValue,
 }
 
 impl Upstream {
     /// Returns the name of the connection, if it needs one.
     pub fn get_connection(&self) -> Option<&str> {
         match self {
-            Self::Postgres { connection, .. } | Self::Kafka { connection, .. } => Some(connection),
-            Self::Counter | Self::KeyValue => None,
+            Self::Postgres { connection, .. } => Some(connection),
+            Self::Counter => None,
         }
-    }
-
-    /// Returns whether it is a topic. Its source then has exactly two tables: the rows, and the undecodable records.
-    pub fn is_topic(&self) -> bool {
-        matches!(self, Self::Kafka { .. } | Self::KeyValue)
     }
 }
 
@@ -112,16 +149,6 @@ impl Source {
         self.error.as_ref().map_or(Ok(()), |_| Err(error().with_hint("tidemark.sources has the cause and the remedy.")))
     }
 
-    /// Returns whether the source cannot exist without the table `id`.
-    pub(crate) fn requires_table(&self, id: CollectionId) -> bool {
-        id == self.progress_table || (self.upstream.is_topic() && self.tables.iter().any(|table| table.id == id))
-    }
-
-    /// Returns the table with the undecodable records, if the upstream is a topic.
-    pub fn get_error_table(&self) -> Option<CollectionId> {
-        self.tables.get(1).filter(|_| self.upstream.is_topic()).map(|table| table.id)
-    }
-
     /// Lists all its tables, the progress table included.
     pub fn list_table_ids(&self) -> impl Iterator<Item = CollectionId> {
         self.tables.iter().map(|table| table.id).chain([self.progress_table])
@@ -132,7 +159,7 @@ impl Source {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SourceCatalog {
     pub(crate) secrets: BTreeMap<String, Secret>,
-    pub(crate) connections: BTreeMap<String, Connection>,
+    pub(crate) connections: BTreeMap<String, PostgresConnection>,
     pub(crate) sources: BTreeMap<String, Arc<Source>>,
     /// By the token of the source.
     pub(crate) dropped_sources: BTreeMap<u64, Credentials>,
@@ -142,10 +169,6 @@ pub(crate) fn build_undefined_error(kind: &str, name: &str) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_OBJECT, format!("{kind} \"{name}\" does not exist"))
 }
 
-pub(crate) fn build_connection_type_error(name: &str) -> SqlError {
-    SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("connection \"{name}\" is to another type of system"))
-}
-
 impl SourceCatalog {
     /// Lists the names of the secrets.
     pub fn list_secret_names(&self) -> impl Iterator<Item = &str> {
@@ -153,7 +176,7 @@ impl SourceCatalog {
     }
 
     /// Lists the connections with their names.
-    pub fn list_connections(&self) -> impl Iterator<Item = (&str, &Connection)> {
+    pub fn list_connections(&self) -> impl Iterator<Item = (&str, &PostgresConnection)> {
         self.connections.iter().map(|(name, connection)| (name.as_str(), connection))
     }
 
@@ -184,31 +207,11 @@ impl SourceCatalog {
     }
 
     /// Returns the connection `name` with its secret, or the error that it does not exist.
-    pub fn resolve_connection(&self, name: &str) -> SqlResult<Credentials<Connection>> {
+    pub fn resolve_connection(&self, name: &str) -> SqlResult<Credentials> {
         let connection = self.connections.get(name).ok_or_else(|| build_undefined_error("connection", name))?.clone();
         let resolve_secret =
-            |name: &str| self.secrets.get(name).cloned().ok_or_else(|| build_undefined_error("secret", name));
-        Ok(Credentials { password: connection.get_password_secret().map(resolve_secret).transpose()?, connection })
-    }
-
-    /// Like [`Self::resolve_connection`], but fails with 42809 unless the connection is to PostgreSQL.
-    pub fn resolve_postgres_connection(&self, name: &str) -> SqlResult<Credentials> {
-        match self.resolve_connection(name)? {
-            Credentials { connection: Connection::Postgres(connection), password } => {
-                Ok(Credentials { connection, password })
-            }
-            _ => Err(build_connection_type_error(name)),
-        }
-    }
-
-    /// The same for Kafka.
-    pub fn resolve_kafka_connection(&self, name: &str) -> SqlResult<Credentials<KafkaConnection>> {
-        match self.resolve_connection(name)? {
-            Credentials { connection: Connection::Kafka(connection), password } => {
-                Ok(Credentials { connection, password })
-            }
-            _ => Err(build_connection_type_error(name)),
-        }
+            |name: &String| self.secrets.get(name).cloned().ok_or_else(|| build_undefined_error("secret", name));
+        Ok(Credentials { password: connection.password_secret.as_ref().map(resolve_secret).transpose()?, connection })
     }
 
     /// Returns the result of a restore of `backup` that adds `id_offset` to all identifiers. It leaves the upstreams alone.
@@ -220,14 +223,11 @@ impl SourceCatalog {
                 (table.id.0, table.loaded_at) = (table.id.0 + id_offset, table.loaded_at.and(Some(0)));
             }
             source.is_restored = true;
-            let remedy = match source.upstream {
-                Upstream::Postgres { .. } => {
-                    "Run ALTER SOURCE ... REFRESH for a new slot and snapshot, or ALTER SOURCE ... RESUME to take over \
-                     the slot of the original."
-                }
-                _ => "Run ALTER SOURCE ... RESUME to continue from its offset.",
-            };
-            source.error = Some(format!("the source was restored from a backup. {remedy}"));
+            source.error = Some(
+                "the source was restored from a backup. Run ALTER SOURCE ... REFRESH for a new slot and snapshot, or \
+                 ALTER SOURCE ... RESUME to take over the slot of the original."
+                    .into(),
+            );
         }
         copy
     }

@@ -20,13 +20,8 @@ const NIL: u8 = 0xc0;
 impl PhysicalPlan {
     /// Returns whether decoding keeps this plan.
     pub fn is_storable(&self) -> bool {
-        is_decodable(self)
+        rmp_serde::to_vec_named(self).is_ok_and(|bytes| matches!(scan_plan(&bytes), Some((_, true))))
     }
-}
-
-/// Returns whether the encoding of `plan` is within the limits on size and depth, and has no load error.
-pub(crate) fn is_decodable(plan: &impl serde::Serialize) -> bool {
-    rmp_serde::to_vec_named(plan).is_ok_and(|bytes| matches!(scan_plan(&bytes), Some((_, true))))
 }
 
 /// Returns `bytes` with nil in place of each plan that is too large or too deep, or has a part that did not load.
@@ -117,8 +112,7 @@ mod tests {
 
     fn build_generation(predicate: ScalarExpr) -> Generation {
         let output = StagePlan { relation: RelationExpr::new_unit().filter(vec![predicate]), is_split: true };
-        let plan =
-            PhysicalPlan { exchanges: Vec::new(), output, columns: None, hot_keys: HotKeys::new(), shared_stage: None };
+        let plan = PhysicalPlan { exchanges: Vec::new(), output, columns: None, hot_keys: HotKeys::new() };
         Generation {
             staging_token: None,
             id: 70_000,

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use tidemark_catalog::metadata::{NodeDescriptor, NodeStatus, Role};
-use tidemark_protocol::load::{PROFILE_TIMEOUT, PartitionProfile};
 use tidemark_protocol::replica::PartitionStatus;
+use tidemark_repr::NodeId;
 use tidemark_repr::memory::MemoryUsage;
-use tidemark_repr::{CollectionId, NodeId};
 use tidemark_runtime::timing::STATUS_TIMEOUT;
 use tidemark_runtime::{Message, RpcPool, Service};
 
@@ -45,21 +44,6 @@ impl IntrospectionClient {
             calls.push(call_node(&self.pool, worker));
         }
         futures::future::join_all(calls).await.into_iter().flatten().flatten().collect()
-    }
-
-    /// Measures the operators of all replicas of `view` that answer in time.
-    pub async fn fetch_profiles(&self, view: CollectionId) -> Vec<PartitionProfile> {
-        let (metadata, mut calls) = (self.cluster.get_metadata(), Vec::new());
-        let pool = RpcPool::<CollectionId, Vec<PartitionProfile>>::new(&self.cluster.network, Service::ViewProfile);
-        let partitions = metadata.layouts.get(&view).into_iter().flat_map(|layout| layout.list_partitions(view));
-        let workers = std::collections::BTreeSet::from_iter(partitions.flat_map(|(_, nodes)| nodes.iter().copied()));
-        for worker in
-            workers.into_iter().filter_map(|id| metadata.get_node(id)).filter(|node| node.status == NodeStatus::Up)
-        {
-            let client = pool.get_client(&worker.address);
-            calls.push(tokio::time::timeout(PROFILE_TIMEOUT + STATUS_TIMEOUT, async move { client.call(view).await }));
-        }
-        futures::future::join_all(calls).await.into_iter().flatten().flatten().flatten().collect()
     }
 
     /// Returns the name and the memory accounts of each node that answers in time.

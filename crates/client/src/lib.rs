@@ -35,7 +35,7 @@ pub use peek::{
 pub use stream::{
     IdleReader, SnapshotAdmission, SourceUpdate, StreamAdvance, StreamClient, StreamError, StreamOptions, UpdateStream,
 };
-pub use write::{CommitGate, ReadReservation, WriteClient, repartition_writes};
+pub use write::{CommitGate, ReadReservation, WriteClient};
 
 /// What a role needs from its process.
 #[derive(Clone)]

@@ -7,7 +7,6 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tidemark_catalog::metadata::{Metadata, NodeDescriptor};
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::memory::BlockCacheScope;
 use tidemark_repr::{NodeId, PartitionId, Timestamp};
 use tidemark_runtime::task::Handle;
 use tidemark_runtime::timing::RETRY_INTERVAL;
@@ -131,7 +130,6 @@ impl<R: Route> Link<R> {
             let first = receiver.receive().await?;
             // An error is final, so the next call of `receive` returns it.
             let buffered = std::iter::from_fn(|| receiver.try_receive().ok().flatten());
-            let _block_cache = BlockCacheScope::enter();
             R::dispatch_responses(self, std::iter::once(first).chain(buffered));
             self.response_count.fetch_add(1, Ordering::Relaxed);
         }

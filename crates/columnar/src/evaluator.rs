@@ -9,7 +9,7 @@
 
 use std::convert::identity;
 
-use tidemark_expr::{Mfp, MfpEvaluator, ScalarExpr};
+use tidemark_expr::{Mfp, MfpEvaluator};
 use tidemark_repr::limits::MAX_ROW_BYTES;
 use tidemark_repr::work::{Work, charge_rows, charge_work, estimate_row_work};
 use tidemark_repr::{Datum, DatumBuffer, SqlError, SqlResult, SqlState, WorkingSet};
@@ -83,11 +83,6 @@ impl BatchEvaluator {
             accepted_rows: Vec::new(),
             failed_rows: Vec::new(),
         }
-    }
-
-    /// Returns whether `predicate` on `input_arity` columns runs a column at a time. Such a predicate cannot fail.
-    pub fn has_kernel(predicate: &ScalarExpr, input_arity: usize) -> bool {
-        Predicate::compile_expression(predicate, input_arity).is_some()
     }
 
     /// Returns what it evaluates.

@@ -110,15 +110,11 @@ fn decode_column(mut cursors: &mut [Datums<'_>], column: &mut Column, pad_column
         let decoded_count = match column.column_type {
             ColumnType::Int => decode_words(rest, column, Datums::next_integer),
             ColumnType::Numeric64(scale) => decode_words(rest, column, |cursor| cursor.next_decimal(scale)),
-            ColumnType::Date => decode_words(rest, column, Datums::next_date),
-            ColumnType::Timestamp => decode_words(rest, column, |cursor| cursor.next_timestamp(false)),
-            ColumnType::TimestampTz => decode_words(rest, column, |cursor| cursor.next_timestamp(true)),
-            ColumnType::Encoded => {
-                if column.len() == 1 {
-                    let value_bytes = column.get_encoded_size().min(MAX_RESERVED_VALUE_BYTES);
-                    column.encoded.reserve_bytes(value_bytes * (rest.len() + rest.len() / 4));
-                }
-                rest.iter_mut().map_while(Datums::next_encoded).inspect(|value| column.push_encoded(value)).count()
+            ColumnType::Encoded if column.len() == 1 => {
+                column.encoded.reserve_bytes(
+                    column.get_encoded_size().min(MAX_RESERVED_VALUE_BYTES) * (rest.len() + rest.len() / 4),
+                );
+                0
             }
             _ => 0,
         };

@@ -34,7 +34,6 @@ pub(crate) fn define_copy(metadata: &Metadata, node: NodeId, partition: Partitio
         partition_count: None,
         column_timestamps: Vec::new(),
         has_replaced_key: false,
-        dataflow_plan: Default::default(),
     };
     Some(Arc::new(Item { kind: ItemKind::MaterializedView(view), created_at: copy.created_at, ..Item::clone(item) }))
 }

@@ -31,15 +31,6 @@ impl ErrorSet {
         });
     }
 
-    pub fn list_counts(&self) -> Vec<(SqlError, Diff)> {
-        self.counts.clone().into_iter().collect()
-    }
-
-    /// Continues from the `counts` that another replica has listed.
-    pub fn set_counts(&mut self, counts: Vec<(SqlError, Diff)>) {
-        self.counts = counts.into_iter().collect();
-    }
-
     /// Returns one of the current errors.
     pub fn get_first_error(&self) -> Option<&SqlError> {
         self.counts.keys().next()

@@ -45,13 +45,8 @@ const STALL_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(1), Duration::fr
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(8));
 
 /// Extends `partition`, whose snapshot is at `as_of`, back to the view's since as far as the inputs
-/// allow, except for the [`copied`](crate::hydration::Hydration::copied_history) changes. It does not keep the partition registered.
-pub(crate) async fn restore_history(
-    view: &View,
-    partition: &Weak<HostedPartition>,
-    as_of: Timestamp,
-    copied: Range<Timestamp>,
-) {
+/// allow. It does not keep the partition registered.
+pub(crate) async fn restore_history(view: &View, partition: &Weak<HostedPartition>, as_of: Timestamp) {
     let mut compaction_watch = view.worker.control.watch_compaction();
     // Before the first command every time is 0, and the holds are unknown.
     let _ = compaction_watch.wait_for(|compaction| compaction.get_index_since() > 0).await;
@@ -60,10 +55,6 @@ pub(crate) async fn restore_history(
     let is_required = |compaction: &Compaction| is_history_required(view, compaction, as_of);
     let has_expired = |compaction: &Compaction| compaction.get_partition_since(view.get_partition_id()) >= as_of;
     let mut restoration = Restoration::new(view, partition, as_of);
-    if !copied.is_empty() {
-        let attempt = Attempt { since: copied.start, last: copied.end, needs_snapshot: false };
-        restoration.plan.record_changes(attempt, attempt.since, attempt.last);
-    }
     loop {
         if !is_required(&view.worker.control.get_compaction()) {
             set_restoring(false);

@@ -3,21 +3,15 @@
 pub(crate) mod snapshot_budget;
 pub(crate) mod snapshot_start;
 
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use tidemark_client::StreamAdvance;
 use tidemark_dataflow::ShardExecutor;
-use tidemark_dataplane::HostedPartition;
 use tidemark_repr::work::{charge_work, estimate_row_work};
 use tidemark_repr::{RowBatch, Timestamp, UpdateBatch};
 use tidemark_runtime::pool::{self, Admission, AdmissionQueue, Priority, Task};
 use tidemark_store::Partition;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
-
-use crate::pipeline::Pipeline;
 
 /// A smaller snapshot usually takes a few milliseconds on one core.
 const MIN_LARGE_SNAPSHOT_BYTES: usize = 2 << 20;
@@ -31,18 +25,6 @@ const MAX_QUEUED_CHUNK_COUNT: usize = 256;
 
 /// Adding a row to the store costs about this many operators, because it misses the cache.
 const STORE_WORK_FACTOR: u64 = 4;
-
-/// A partition that is computed or copied, before its first upper.
-pub(crate) struct Hydration {
-    pub pipeline: Pipeline,
-    pub partition: Arc<HostedPartition>,
-    /// The first advance of the pipeline, without its snapshot.
-    pub advance: StreamAdvance,
-    /// How long the last computation from the inputs took, here or on a replica that was copied.
-    pub recomputation_time: Duration,
-    /// The changes after its start through its end need no replay.
-    pub copied_history: Range<Timestamp>,
-}
 
 /// Admits the views of a worker to the computation of their snapshots.
 ///

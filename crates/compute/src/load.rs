@@ -1,8 +1,6 @@
 //! Measures the cost and the hot keys of one partition, from which the coordinator splits and places views.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tidemark_expr::{HashTest, Mfp, RouteId};
@@ -50,8 +48,6 @@ pub(crate) struct LoadMeter {
     packer: KeyPacker,
     /// The busy time at the last sample of the utilization.
     busy_time: Duration,
-    /// The cost at the sources of the current stream that `statistics` lacks.
-    source_cpu_us: Arc<AtomicU64>,
 }
 
 impl LoadMeter {
@@ -75,20 +71,8 @@ impl LoadMeter {
     /// Sets the size of the operators' state, and the error with which reads fail.
     pub fn record_state(&mut self, state_bytes: usize, error: Option<&SqlError>) {
         self.statistics.state_bytes = state_bytes as u64;
-        self.statistics.error = error.cloned();
+        self.statistics.error = error.map(|error| error.message.clone());
         self.exceeds_total_limit = false;
-    }
-
-    /// Makes `counter` the one that receives the cost at the sources.
-    pub fn track_source_cost(&mut self, counter: &Arc<AtomicU64>) {
-        if !Arc::ptr_eq(counter, &self.source_cpu_us) {
-            self.collect_source_cost();
-            self.source_cpu_us = counter.clone();
-        }
-    }
-
-    fn collect_source_cost(&mut self) {
-        self.statistics.source_cpu_us += self.source_cpu_us.swap(0, Ordering::Relaxed);
     }
 
     /// Records that the error of the last [`LoadMeter::record_state`] is that of the worker's total memory limit.
@@ -120,7 +104,6 @@ impl LoadMeter {
         }
         let mut samples = Vec::from(self.millicore_samples.clone());
         samples.sort_unstable();
-        self.collect_source_cost();
         PartitionLoad {
             partition,
             millicores: (samples.len() == SAMPLE_COUNT).then(|| samples[SAMPLE_COUNT / 2]),

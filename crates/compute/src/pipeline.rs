@@ -1,8 +1,5 @@
 //! A dataflow together with the stream of its inputs.
 
-mod transfer;
-
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::vec::Drain;
 
@@ -80,8 +77,6 @@ pub(crate) struct Pipeline {
     /// The sources of the stream.
     pub inputs: Vec<PartitionId>,
     errors: ErrorSet,
-    /// See [`UpdateStream::get_source_cost_counter`].
-    source_cpu_us: Arc<AtomicU64>,
     /// The key of each source of the dataflow that is sampled for hot keys.
     routed_keys: Vec<Option<RoutedKey>>,
     /// For each source of the stream, which is one partition, the source of the dataflow.
@@ -159,8 +154,7 @@ impl Pipeline {
         let (metadata, partition, as_of) = (view.worker.control.get_metadata(), view.get_partition_id(), start.as_of);
         let (mut plan, catalog) = match earlier {
             Some(earlier) => (earlier.build_plan(view, &metadata), &*metadata.catalog),
-            None if purpose == Purpose::Maintenance => (view.build_plan()?, &view.catalog),
-            None => (view.build_private_plan()?, &view.catalog),
+            None => (view.build_plan()?, &view.catalog),
         };
         // Every replica gets the same error from the same definition, so it becomes the view's contents.
         let dataflow = Dataflow::new(&plan).or_else(|error| {
@@ -202,7 +196,6 @@ impl Pipeline {
             inputs,
             errors: ErrorSet::new(view.get_range()),
             source_indexes,
-            source_cpu_us: Arc::default(),
             remainder: None,
             is_copy: view.get_partition_id().is_copy(),
             has_total_limit: purpose != Purpose::Replay && !partition.is_copy(),
@@ -247,11 +240,6 @@ impl Pipeline {
         self.input.get_stream().set_idle_reader(Arc::new(IdleView { view, partition, gate: self.gate.clone() }));
     }
 
-    /// Describes the operators.
-    pub fn answer_profile_request(&mut self, (clock, reply): crate::profile::SampleRequest) {
-        reply.send(self.dataflow.profile_operators(clock)).ok();
-    }
-
     /// Returns the next time at which a temporal filter or a replacement changes the output without any input.
     pub fn get_next_wakeup(&self) -> Option<Timestamp> {
         self.switch_output.as_ref().map(|batch| batch.timestamp).or(self.dataflow.get_next_wakeup())
@@ -266,14 +254,13 @@ impl Pipeline {
                 return Box::pin(self.end_definition()).await;
             }
             let mut limit = wakeup.saturating_add(MAX_TEMPORAL_ADVANCE_MS);
-            let Self { input, remainder, gate, snapshot_slot, as_of, transition, source_cpu_us, .. } = self;
+            let Self { input, remainder, gate, snapshot_slot, as_of, transition, .. } = self;
             let receive_input = async {
                 match input {
                     _ if remainder.is_some() => {}
                     Input::Open(stream) => *remainder = Some(stream.recv_unhandled(wakeup).await?),
                     Input::Opening(snapshot) => {
                         let received = snapshot.await?;
-                        *source_cpu_us = received.stream.get_source_cost_counter();
                         (*input, *remainder) = (Input::Open(received.stream), Some(received.advance));
                         (*snapshot_slot, *as_of) = (received.slot, received.as_of);
                         gate.set_upper(received.as_of);
@@ -370,8 +357,8 @@ impl Pipeline {
         let worker = self.worker.clone();
         let _admission = worker.hydration_queue.wait_for_admission(input_bytes).await;
         let parallel_slot = store.and_then(|_| worker.hydration_queue.try_acquire_parallel_slot(input_bytes));
-        let granted_bytes = self.get_build_limit_bytes();
-        let snapshot_limits = Limits::new(granted_bytes);
+        let granted_bytes = if self.has_total_limit { worker.view_memory.get_build_limit_bytes() } else { usize::MAX };
+        let snapshot_limits = Limits::new(self.limits.memory_limit_bytes.min(granted_bytes));
         self.dataflow.set_limits(snapshot_limits.clone());
         let rest = match store {
             _ if returns_all => self.step_snapshot(inputs),
@@ -401,13 +388,6 @@ impl Pipeline {
             self.dataflow.skip_consolidation_of_single_batches();
         }
         Ok(rest)
-    }
-
-    /// Returns the memory that the snapshot may take.
-    pub fn get_build_limit_bytes(&self) -> usize {
-        let free_bytes =
-            if self.has_total_limit { self.worker.view_memory.get_build_limit_bytes() } else { usize::MAX };
-        self.limits.memory_limit_bytes.min(free_bytes)
     }
 
     fn step_snapshot(&mut self, inputs: Drain<SourceUpdate>) -> SqlResult<UpdateBatch> {
@@ -465,10 +445,9 @@ impl Pipeline {
         self.dataflow.get_state_bytes() + self.transition.as_ref().map_or(0, |transition| transition.get_state_bytes())
     }
 
-    /// Gives `meter` the size of the state, the current error and the cost at the sources.
+    /// Gives `meter` the size of the state and the current error.
     pub fn record_state(&self, meter: &mut LoadMeter) {
         meter.record_state(self.get_state_bytes(), self.errors.get_first_error());
-        meter.track_source_cost(&self.source_cpu_us);
     }
 
     /// Steps through `advance`, which has no snapshot, and calls `emit` with each output, which

@@ -79,7 +79,7 @@ impl EarlierDefinition {
     /// Returns the optimized plan for the partition `view`.
     pub fn build_plan(&self, view: &View, metadata: &Metadata) -> RelationExpr {
         match self.item.as_materialized_view().filter(|_| !self.is_serving) {
-            Some(former) => tidemark_sql::optimizer::plan_view(former, &metadata.catalog),
+            Some(former) => tidemark_sql::optimizer::optimize_dataflow(former.plan.clone(), &metadata.catalog),
             None => self.item.build_get().filter(view.build_range_filter(self.item.get_columns().len())),
         }
     }

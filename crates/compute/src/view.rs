@@ -9,7 +9,6 @@
 //! The task runs in the background of the pool until the view has caught up, so hydration delays no current view.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -34,13 +33,12 @@ use tokio::time::Instant;
 
 use crate::backlog::BacklogTimer;
 use crate::history::{repair_damaged_files, restore_history};
+use crate::hydration::append_batch;
 use crate::hydration::snapshot_start::SnapshotStart;
-use crate::hydration::{Hydration, append_batch};
 use crate::load::LoadMeter;
 use crate::pipeline::{Pipeline, PipelineError};
 use crate::skipping::Skipper;
 use crate::transaction_snapshots::serve_snapshot_requests;
-use crate::transfer::Exporter;
 use crate::view_memory::{Registration, Usage};
 use crate::worker::Worker;
 
@@ -95,7 +93,6 @@ impl View {
     pub fn new(worker: Arc<Worker>, partition: PartitionId, item: Arc<Item>, metadata: &Metadata) -> Arc<Self> {
         let inputs = item.as_materialized_view().into_iter().flat_map(|view| view.plan.list_collections());
         let generation = metadata.get_generation(partition).cloned();
-        let inputs = inputs.chain(generation.as_ref().and_then(Generation::get_shared_stage));
         let staged = generation
             .as_ref()
             .filter(|generation| generation.is_staged())
@@ -194,24 +191,17 @@ impl View {
     /// Returns whether the previous generation or another replica is known to serve the present.
     pub fn is_served_elsewhere(&self) -> bool {
         let control = &self.worker.control;
-        let (metadata, is_serving) = (control.get_metadata(), |node: &NodeId| self.is_served_by(self.partition, *node));
+        let (metadata, summary) = (control.get_metadata(), control.get_summary());
+        let is_serving = |node: &NodeId| {
+            *node != control.get_node_id()
+                && metadata.get_node(*node).is_some_and(|node| node.status == NodeStatus::Up)
+                && !summary.lagging_nodes.contains_key(node)
+                && !summary.is_hydrating(self.partition, *node)
+        };
         // The other replicas of a new view may not have reported their hydration yet.
         let is_new = control.get_published().timestamp < self.get_created_at() + NEW_VIEW_WINDOW_MS;
         !self.partition.is_copy()
             && (self.is_pending() || !is_new && metadata.get_replicas(self.partition).iter().any(is_serving))
-    }
-
-    /// Returns whether `node` is known to have hydrated a replica of `partition` other than this one.
-    pub fn is_served_by(&self, partition: PartitionId, node: NodeId) -> bool {
-        let (control, summary) = (&self.worker.control, self.worker.control.get_summary());
-        (partition, node) != (self.partition, control.get_node_id())
-            && control.get_metadata().get_node(node).is_some_and(|node| node.status == NodeStatus::Up)
-            && !summary.lagging_nodes.contains_key(&node)
-            && !summary.is_hydrating(partition, node)
-    }
-
-    pub fn get_state_bytes(&self) -> usize {
-        self.meter.lock().get_state_bytes()
     }
 
     pub fn update_frontiers(&self, update: impl FnOnce(&mut WorkerFrontiers, PartitionId)) {
@@ -358,25 +348,20 @@ impl View {
             .with_hint(cause.hint.as_deref().unwrap_or(default_hint))
     }
 
-    /// Loads the snapshot at `as_of`, or later if the view is served elsewhere. It then copies a replica if it can.
-    async fn hydrate_partition(self: &Arc<Self>, as_of: Timestamp) -> Result<Hydration, PipelineError> {
-        let end = self.find_definition_end();
+    /// Loads the snapshot at `as_of`, or later if the view is served elsewhere, and follows the inputs until something fails.
+    async fn run_build(self: &Arc<Self>, as_of: Timestamp) -> Result<Infallible, PipelineError> {
+        let (started_at, end) = (Instant::now(), self.find_definition_end());
         let as_of = end.map_or(as_of, |end| as_of.min(end - 1));
         self.report_hydrating(as_of);
         // The output of a staged generation has a fixed time, which its other stages must have too.
         let is_staged =
             self.worker.control.get_metadata().get_generation(self.partition).is_some_and(Generation::is_staged);
         let movable_view = (end.is_none() && !is_staged && self.is_served_elsewhere()).then(|| self.clone());
-        if movable_view.is_some()
-            && let Some(hydration) = Box::pin(self.copy_partition(as_of)).await
-        {
-            return Ok(hydration);
-        }
-        let started_at = Instant::now();
         // Reads park at a partition that is registered, which needs its time.
         let fixed_partition = movable_view.is_none().then(|| self.register_partition(as_of));
         let get_partition = |as_of| Arc::new(fixed_partition.unwrap_or_else(|| self.register_partition(as_of)));
         let mut pipeline = Pipeline::open(self, SnapshotStart { as_of, movable_view })?;
+        let hydration_guard = self.worker.hydrating_views.subscribe();
         let inputs = pipeline.inputs.clone();
         let mut advance = tokio::select! {
             advance = pipeline.receive_advance() => advance?,
@@ -386,28 +371,18 @@ impl View {
         let partition = get_partition(as_of);
         let transfer_ms = started_at.elapsed().as_millis();
         pipeline.load_snapshot(&mut advance, Some(partition.get_store())).await?;
-        let total_ms = started_at.elapsed().as_millis();
-        tracing::info!(view = %self.item.name, partition = self.partition.index, as_of, transfer_ms, total_ms, "hydrated the view");
-        Ok(Hydration { pipeline, partition, advance, recomputation_time: started_at.elapsed(), copied_history: 0..0 })
-    }
-
-    /// Hydrates the partition, and follows the inputs until something fails.
-    async fn run_build(self: &Arc<Self>, as_of: Timestamp) -> Result<Infallible, PipelineError> {
-        let hydration_guard = self.worker.hydrating_views.subscribe();
-        let Hydration { mut pipeline, partition, mut advance, recomputation_time, copied_history } =
-            Box::pin(self.hydrate_partition(as_of)).await?;
-        let (as_of, recomputation_ms) = (partition.get_store().get_as_of(), recomputation_time.as_millis() as u64);
         pipeline.record_state(&mut self.meter.lock());
         let mut memory = self.register_memory(&partition)?;
-        let mut backlog_timer = BacklogTimer::new(recomputation_time);
-        let (monitor, _skip_task) = Skipper::spawn_task(self, &partition, pipeline.inputs.clone(), recomputation_ms);
+        let mut backlog_timer = BacklogTimer::new(started_at.elapsed());
+        let total_ms = started_at.elapsed().as_millis();
+        tracing::info!(view = %self.item.name, partition = self.partition.index, as_of, transfer_ms, total_ms, "hydrated the view");
+        let (monitor, _skip_task) = Skipper::spawn_task(self, &partition, pipeline.inputs.clone(), total_ms as u64);
         // The snapshot is readable before the next step, which can take any time.
         pipeline.split_advance(&mut advance, pipeline.as_of + 1);
         self.apply_advance(&mut pipeline, advance, &partition, &mut backlog_timer)?;
         drop(hydration_guard);
 
-        let _history_task = self.spawn_history_task(&partition, as_of, copied_history);
-        let mut exporter = Exporter::register(self, partition.get_store(), recomputation_ms);
+        let _history_task = self.spawn_history_task(&partition, as_of);
         let requests = serve_snapshot_requests(self.clone(), partition.get_snapshot_requests());
         let _snapshot_task = pool::spawn_task(TaskControl::new_batched(Priority::Background), requests);
         let _completion_task =
@@ -423,7 +398,6 @@ impl View {
             view.promote_if_current(upper, &mut is_promoted);
         });
         let mut is_before_replacement = true;
-        let mut profile_requests = self.worker.profiler.register_partition(self.partition);
         loop {
             if is_before_replacement && !pipeline.has_earlier_definition() {
                 is_before_replacement = false;
@@ -431,28 +405,12 @@ impl View {
             }
             // The inputs keep their changes meanwhile.
             let is_blocked = self.worker.host.is_history_backlog_full(&partition);
-            let receive_advance = async {
-                tokio::select! {
-                    biased;
-                    advance = pipeline.receive_advance() => advance.map(Some),
-                    () = exporter.wait_for_demand() => Ok(None),
-                }
-            };
             let advance = tokio::select! {
                 biased;
                 error = memory.wait_for_stop() => return Err(error.into()),
-                Some(request) = profile_requests.recv() => {
-                    pipeline.answer_profile_request(request);
-                    continue;
-                }
                 () = async { tokio::time::sleep(MAINTENANCE_INTERVAL).await }, if is_blocked => continue,
-                advance = run_in_later_poll(receive_advance), if !is_blocked => advance?,
+                advance = run_in_later_poll(pipeline.receive_advance()), if !is_blocked => advance?,
             };
-            let Some(advance) = advance else {
-                exporter.export_chunks(&mut pipeline, Duration::ZERO);
-                continue;
-            };
-            let step_started_at = exporter.poll_job().then(Instant::now);
             self.promote_if_current(advance.upper, &mut is_promoted);
             step_working_set.prefetch_memory(|working_set| {
                 partition.get_store().list_write_working_set(working_set);
@@ -464,23 +422,15 @@ impl View {
             });
             *self.row_bytes_before_step.lock() = None;
             result?;
-            if let Some(started_at) = step_started_at {
-                exporter.export_chunks(&mut pipeline, started_at.elapsed());
-            }
         }
     }
 
     /// Restores the history before `as_of`, and that of damaged files, until the result is dropped.
-    fn spawn_history_task(
-        self: &Arc<Self>,
-        partition: &Arc<HostedPartition>,
-        as_of: Timestamp,
-        copied: Range<Timestamp>,
-    ) -> pool::Task<()> {
+    fn spawn_history_task(self: &Arc<Self>, partition: &Arc<HostedPartition>, as_of: Timestamp) -> pool::Task<()> {
         let (view, partition) = (self.clone(), Arc::downgrade(partition));
         pool::spawn_task(TaskControl::new_batched(Priority::Background), async move {
             let restoration = async {
-                restore_history(&view, &partition, as_of, copied).await;
+                restore_history(&view, &partition, as_of).await;
                 view.restored_as_of.store(as_of, Ordering::Relaxed);
             };
             futures::future::join(restoration, repair_damaged_files(&view, &partition)).await;
@@ -495,7 +445,7 @@ impl View {
         partition.list_working_set(working_set);
     }
 
-    pub fn register_partition(&self, as_of: Timestamp) -> HostedPartition {
+    fn register_partition(&self, as_of: Timestamp) -> HostedPartition {
         let key_columns = self.list_key_columns();
         let partition = self.worker.host.create_restoring_partition(self.get_partition_id(), key_columns, as_of);
         partition.set_restoring_history(self.get_required_since() < as_of);

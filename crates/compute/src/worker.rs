@@ -12,10 +12,8 @@ use tidemark_protocol::control::Report;
 use tidemark_protocol::load::{SAMPLE_INTERVAL, SATURATED_PERCENT, collect_sizes};
 use tidemark_repr::PartitionId;
 use tidemark_repr::memory::{MemoryClass, MemoryPart, MemoryPool, NodeMemory};
-use tidemark_runtime::pool::{self, AdmissionQueue, Task};
-use tidemark_runtime::task::JoinSet;
+use tidemark_runtime::pool::{self, Task};
 use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
-use tidemark_runtime::{Network, Service};
 use tidemark_timeline::WorkerFrontiers;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
@@ -26,28 +24,18 @@ use crate::frontiers::FrontierReporter;
 use crate::hydration::HydrationQueue;
 use crate::hydration::snapshot_budget::SnapshotBudget;
 use crate::input_sinces::InputSinces;
-use crate::profile::Profiler;
 use crate::skipping::MIN_ESTIMATE_MS;
-use crate::transfer::ExportServer;
 use crate::view::View;
 use crate::view_memory::ViewMemory;
 
 /// The number of views that replay their history at the same time.
 const MAX_CONCURRENT_RESTORATIONS: usize = 2;
 
-/// The number of views that start to copy a replica at the same time. Each has a connection.
-const MAX_CONCURRENT_IMPORTS: usize = 16;
-
 /// What the views of one worker share.
 pub(crate) struct Worker {
     pub config: Config,
     pub control: ControlClient,
     pub host: PartitionHost,
-    pub network: Network,
-    pub streams: StreamClient,
-    pub export_server: ExportServer,
-    pub import_queue: AdmissionQueue,
-    pub profiler: Arc<Profiler>,
     pub view_memory: ViewMemory,
     pub view_snapshots: SnapshotBudget,
     /// Separate, so that no view waits for the replay of another's history.
@@ -90,11 +78,9 @@ impl Placements {
         for (_, removed) in self.running_views.extract_if(.., |id, _| !placed_ids.contains(id)) {
             tracing::info!(view = %removed.view.item.name, "stopping the view");
             removed.view.is_cancelled.store(true, Ordering::Relaxed);
-            self.worker.profiler.remove_partition(removed.view.get_partition_id());
             frontiers.remove_partition(removed.view.get_partition_id());
         }
         self.task_locks.retain(|_, lock| lock.strong_count() > 0);
-        self.worker.export_server.remove_ended_builds();
         for id in placed_ids {
             if !self.running_views.contains_key(&id) {
                 self.start_view(id, metadata, frontiers);
@@ -170,11 +156,6 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
     let streams = StreamClient::with_shared_budget(&context);
     let worker = Arc::new(Worker {
         host: host.clone(),
-        network: context.network.clone(),
-        streams: streams.clone(),
-        export_server: ExportServer::new(),
-        import_queue: AdmissionQueue::new(MAX_CONCURRENT_IMPORTS),
-        profiler: Arc::default(),
         view_memory: ViewMemory::new(NodeMemory::get_current(), config.total_view_memory_limit_bytes),
         view_snapshots: SnapshotBudget::new(streams.clone()),
         replay_snapshots: SnapshotBudget::new(streams.clone()),
@@ -188,10 +169,6 @@ pub(crate) async fn run_worker(context: NodeContext, config: Config) -> anyhow::
         control: control.clone(),
         config,
     });
-    let (mut services, profiler) = (JoinSet::new(), worker.profiler.clone());
-    let profile_view = move |view| profiler.clone().profile_view(view);
-    services.spawn(tidemark_runtime::serve_requests(&context.network, Service::ViewProfile, profile_view));
-    services.spawn(ExportServer::accept_connections(worker.clone(), context.network.listen(Service::ViewState)));
     control.send_report(Report::Utilizations(BTreeMap::new()));
     control.send_report(Report::CopyCapacity(MemoryPart::Copies.bound_bytes(worker.config.copy_bytes)));
     // Without a published timestamp, every view would start from its creation.

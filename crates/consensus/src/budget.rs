@@ -64,7 +64,7 @@ fn measure_usage(replica: &Replica) -> LogUsage {
     let first_index = snapshot.as_ref().map_or(0, |snapshot| snapshot.descriptor.position.index + 1);
     let end_index = count_committed_entries(replica).max(first_index);
     LogUsage {
-        snapshot_bytes: snapshot.map_or(0, |snapshot| snapshot.descriptor.sum_lengths()),
+        snapshot_bytes: snapshot.map_or(0, |snapshot| snapshot.descriptor.length),
         entry_count: end_index - first_index,
         entry_bytes: replica.wal.lock_index().sum_entry_bytes(first_index..end_index),
     }

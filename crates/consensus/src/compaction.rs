@@ -1,6 +1,5 @@
 //! Purges the log below the snapshot and deletes its segments.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use openraft::async_runtime::WatchReceiver;
@@ -15,18 +14,12 @@ const RETAINED_ENTRY_COUNT: u64 = 1 << 18;
 const MEASUREMENT_PERIOD: u64 = 10;
 
 /// Tells Raft about registered snapshots, and has it purge the entries that are not retained.
-pub async fn compact_log(replica: &Arc<Replica>, raft: &Raft) -> anyhow::Result<()> {
+pub async fn compact_log(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
     let (mut compacted_snapshot, mut requested_index) = (None, None);
     for iteration in 0u64.. {
         sleep_until_tick(MAINTENANCE_INTERVAL).await;
         replica.snapshots.transfers.expire_transfers();
         let Some(snapshot) = replica.snapshots.get_position() else { continue };
-        if iteration.is_multiple_of(MEASUREMENT_PERIOD) && replica.snapshots.attachments.has_unused_attachments() {
-            let owner = replica.clone();
-            if let Err(error) = run_blocking(move || owner.snapshots.remove_unused_attachments()).await {
-                tracing::warn!(group = %replica.id, %error, "cannot delete an unused file");
-            }
-        }
         if raft.metrics().borrow_watched().snapshot.map(to_position) < Some(snapshot) {
             raft.trigger().snapshot().await?;
             continue;

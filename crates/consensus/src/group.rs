@@ -14,14 +14,13 @@ use tidemark_runtime::fs::File;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::attachment::sync_attachment;
 use crate::proposal::ProposalQueue;
 use crate::rejoin::Members;
 use crate::replica::{Replica, run_blocking};
 use crate::snapshot::StagedSnapshot;
 use crate::transport::{Request, Response};
 use crate::wal::{Body, LogEntry, READ_BATCH_BYTES};
-use crate::{Attachment, Error, GroupStatus, RaftHost, Result, SnapshotWriter, Term};
+use crate::{Error, GroupStatus, RaftHost, Result, SnapshotWriter, Term};
 
 /// One entry of a log. The first entry has index 0 and never has a payload.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,8 +45,6 @@ pub struct Snapshot {
     pub position: LogPosition,
     /// The contents as they were registered, with the cursor at offset 0.
     pub file: File,
-    /// Their contents may not have been verified.
-    pub attachments: Vec<Arc<Attachment>>,
 }
 
 /// Resolves to the position of an appended entry once it is committed. Dropping it does not cancel
@@ -189,17 +186,6 @@ impl Group {
         Ok(SnapshotWriter::new(self.replica.snapshots.create_temporary_file()?, self.replica.wal.get_disk_space()))
     }
 
-    /// Fsyncs `file`, which later snapshots can then [include](SnapshotWriter::set_attachments). Blocks.
-    pub fn add_attachment(&self, file: SnapshotWriter) -> io::Result<Arc<Attachment>> {
-        let (descriptor, file) = sync_attachment(file, rand::random())?;
-        self.replica.snapshots.add_attachment(descriptor, file)
-    }
-
-    /// Returns another handle to the attachment `id`.
-    pub fn find_attachment(&self, id: u64) -> Option<Arc<Attachment>> {
-        self.replica.snapshots.attachments.find_attachment(id)
-    }
-
     /// Fsyncs `file`, makes it the snapshot of the log through the committed
     /// `position`, and compacts the log. It replaces a snapshot at the same position and is
     /// ignored if the current one is later.
@@ -230,11 +216,6 @@ impl Group {
     /// Returns the free bytes of the replica's disk beyond the reserve for a snapshot.
     pub async fn measure_spare_bytes(&self) -> u64 {
         self.replica.wal.measure_spare_bytes().await
-    }
-
-    /// Returns the free bytes of the replica's disk, the reserve included. Blocks.
-    pub fn measure_free_bytes(&self) -> u64 {
-        tidemark_runtime::fs::measure_free_bytes(&self.replica.snapshots.directory).unwrap_or(u64::MAX)
     }
 
     /// Frees the disk space of the entries through `position`, which a snapshot must cover. A follower that lacks one of
@@ -285,11 +266,7 @@ impl Group {
                 other => return Err(other.into_mismatch_error()),
             };
             let staged = replica.download_snapshot(peer, descriptor).await?;
-            Ok(Some(Snapshot {
-                position: staged.descriptor.position,
-                file: staged.file.reopen()?,
-                attachments: staged.attachments,
-            }))
+            Ok(Some(Snapshot { position: staged.descriptor.position, file: staged.file.reopen()? }))
         })
         .await
     }

@@ -12,7 +12,6 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod attachment;
 mod budget;
 mod clock;
 mod compaction;
@@ -31,9 +30,7 @@ mod raft;
 mod readmission;
 mod rejoin;
 mod replica;
-mod scrub;
 mod snapshot;
-mod snapshot_download;
 mod snapshot_manifest;
 mod snapshot_transfer;
 mod snapshot_writer;
@@ -45,7 +42,6 @@ mod transport;
 mod unreadable;
 mod wal;
 
-pub use attachment::Attachment;
 pub use config::{GroupConfig, GroupId, GroupOptions};
 pub use error::{Error, Result};
 pub use group::{Entry, Group, PendingAppend, Snapshot};

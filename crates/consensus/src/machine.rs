@@ -226,7 +226,7 @@ impl<Machine: StateMachine> Applier<Machine> {
     }
 
     async fn restore_snapshot(&mut self) -> Result<()> {
-        let Some(Snapshot { position, mut file, .. }) = self.group.open_snapshot().await? else {
+        let Some(Snapshot { position, mut file }) = self.group.open_snapshot().await? else {
             return Ok(());
         };
         let bytes = run_blocking(move || {

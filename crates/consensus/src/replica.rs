@@ -1,7 +1,7 @@
 //! The shared state of a replica, and its answers to peers.
 
 use std::collections::BTreeMap;
-use std::io;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
@@ -19,12 +19,12 @@ use crate::liveness::Liveness;
 use crate::offered_reports::OfferedReports;
 use crate::raft::{Raft, RaftMetrics, SnapshotData, Types, build_relayed_append, to_position, to_snapshot, to_term};
 use crate::rejoin::{Members, Report};
-use crate::snapshot::{SnapshotDescriptor, SnapshotStore};
+use crate::snapshot::{SnapshotDescriptor, SnapshotStore, StagedSnapshot};
 use crate::succession::Advice;
 use crate::transport::{Request, Response, Transport};
 use crate::unreadable::FailedRead;
 use crate::wal::{FileIdentity, MembershipEntry, Wal, WalConfig};
-use crate::{Error, GroupConfig, GroupId, GroupOptions, GroupStatus, Result};
+use crate::{Error, GroupConfig, GroupId, GroupOptions, GroupStatus, Result, SnapshotWriter};
 
 pub struct Replica {
     pub id: GroupId,
@@ -392,7 +392,33 @@ impl Replica {
         let staged = self.download_snapshot(vote.leader_id.node_id, descriptor).await?;
         tracing::info!(group = %self.id, position = ?staged.descriptor.position, "installing a snapshot");
         metrics::counter!("tidemark_raft_snapshot_installs_total").increment(1);
-        Ok(raft.install_full_snapshot(vote, to_snapshot(SnapshotData::Incoming(staged.into()))).await?)
+        Ok(raft.install_full_snapshot(vote, to_snapshot(SnapshotData::Incoming(staged))).await?)
+    }
+
+    /// Copies the snapshot `descriptor`, whose transfer `peer` has started, and verifies it.
+    pub async fn download_snapshot(
+        self: &Arc<Self>,
+        peer: NodeId,
+        descriptor: SnapshotDescriptor,
+    ) -> Result<StagedSnapshot> {
+        let SnapshotDescriptor { id, position, membership, length, checksum } = descriptor;
+        let replica = self.clone();
+        let file = run_blocking(move || replica.snapshots.create_temporary_file()).await?;
+        let mut file = SnapshotWriter::new(file, self.wal.get_disk_space());
+        let mut offset = 0;
+        while offset < length {
+            let chunk = match self.call_peer(peer, Request::ReadChunk { id, offset }).await? {
+                Response::Chunk(chunk) if !chunk.is_empty() => chunk,
+                other => return Err(other.into_mismatch_error()),
+            };
+            offset += chunk.len() as u64;
+            file = run_blocking(move || file.write_all(&chunk).map(|()| file)).await?;
+        }
+        let staged = run_blocking(move || StagedSnapshot::new(file, position, membership)).await?;
+        if (staged.descriptor.length, staged.descriptor.checksum) != (length, checksum) {
+            return Err(Error::Unavailable(format!("the snapshot of node {peer} has a wrong checksum")));
+        }
+        Ok(staged)
     }
 }
 

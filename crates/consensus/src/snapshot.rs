@@ -1,9 +1,8 @@
 //! The snapshot files of a replica.
 //!
-//! Invariant: the manifest names a fsynced data file and its [attachments](crate::attachment) with their checksums, and
-//! is replaced atomically. The position of the current snapshot never decreases.
+//! Invariant: the manifest names a fsynced data file and its checksum, and is replaced atomically.
+//! The position of the current snapshot never decreases.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -17,7 +16,6 @@ use tidemark_runtime::thread::BlockingMutex;
 use tidemark_runtime::timing::RETRY_INTERVAL;
 use tokio::sync::watch;
 
-use crate::attachment::{ATTACHMENT_EXTENSION, Attachment, AttachmentDescriptor, AttachmentSet};
 use crate::disk_space::StagedBytes;
 use crate::snapshot_manifest::Manifest;
 use crate::snapshot_transfer::Transfers;
@@ -39,21 +37,12 @@ pub struct SnapshotDescriptor {
     pub membership: MembershipEntry,
     pub length: u64,
     pub checksum: u32,
-    pub attachments: Vec<AttachmentDescriptor>,
-}
-
-impl SnapshotDescriptor {
-    /// Returns the size of the data file and the attachments.
-    pub fn sum_lengths(&self) -> u64 {
-        self.length + self.attachments.iter().map(|attachment| attachment.length).sum::<u64>()
-    }
 }
 
 /// A fsynced snapshot that is not yet the current one.
 pub struct StagedSnapshot {
     pub descriptor: SnapshotDescriptor,
     pub file: NamedTempFile,
-    pub attachments: Vec<Arc<Attachment>>,
     _staged_bytes: StagedBytes,
 }
 
@@ -62,9 +51,8 @@ impl StagedSnapshot {
     pub fn new(writer: SnapshotWriter, position: LogPosition, membership: MembershipEntry) -> io::Result<Self> {
         let (length, checksum, file) = (writer.get_length(), writer.hasher.finalize(), writer.file);
         file.as_file().sync_all()?;
-        let attachments = writer.attachments.iter().map(|attachment| attachment.descriptor).collect();
-        let descriptor = SnapshotDescriptor { id: rand::random(), position, membership, length, checksum, attachments };
-        Ok(Self { descriptor, file, attachments: writer.attachments, _staged_bytes: writer.staged_bytes })
+        let descriptor = SnapshotDescriptor { id: rand::random(), position, membership, length, checksum };
+        Ok(Self { descriptor, file, _staged_bytes: writer.staged_bytes })
     }
 }
 
@@ -72,20 +60,18 @@ impl StagedSnapshot {
 pub struct StoredSnapshot {
     pub descriptor: SnapshotDescriptor,
     pub file: File,
-    pub attachments: Vec<Arc<Attachment>>,
     path: PathBuf,
     corruption: OnceLock<String>,
 }
 
 impl StoredSnapshot {
-    fn new(directory: &Path, descriptor: SnapshotDescriptor, file: File, attachments: Vec<Arc<Attachment>>) -> Self {
-        Self { path: get_data_path(directory, &descriptor), descriptor, file, attachments, corruption: OnceLock::new() }
+    fn new(directory: &Path, descriptor: SnapshotDescriptor, file: File) -> Self {
+        Self { path: get_data_path(directory, &descriptor), descriptor, file, corruption: OnceLock::new() }
     }
 
-    /// Returns why one of the files could not be read.
+    /// Returns why a transfer could not read the file.
     pub fn get_corruption(&self) -> Option<String> {
-        let find_in_attachments = || self.attachments.iter().find_map(|attachment| attachment.get_corruption());
-        self.corruption.get().map(String::as_str).or_else(find_in_attachments).map(String::from)
+        self.corruption.get().cloned()
     }
 
     /// Reports the first `error` of reading the file, and keeps the file beyond its replacement. Blocks.
@@ -100,30 +86,26 @@ impl StoredSnapshot {
 }
 
 pub struct SnapshotStore {
-    pub directory: PathBuf,
+    directory: PathBuf,
     identity: FileIdentity,
     current: watch::Sender<Option<Arc<StoredSnapshot>>>,
     /// Held while files are created, replaced or opened.
     is_closed: BlockingMutex<bool>,
-    /// Held during a replacement with all its attempts, and locked before `is_closed`. It has the attachments of the failed
-    /// replacements whose manifest may be the durable one.
-    replacement: BlockingMutex<BTreeMap<u64, Arc<Attachment>>>,
+    /// Held during a replacement with all its attempts, and locked before `is_closed`.
+    replacement: BlockingMutex<()>,
     /// The error on which a replacement is retrying.
     replacement_error: Mutex<Option<String>>,
     pub transfers: Transfers,
-    pub attachments: AttachmentSet,
 }
 
 impl SnapshotStore {
     /// Verifies the current snapshot and deletes leftover files. Blocks.
     pub fn open(config: &WalConfig) -> io::Result<Self> {
         let directory = &config.directory;
-        let mut attachments = AttachmentSet::new(directory);
-        let current = match load_snapshot(directory, &config.identity, &attachments) {
+        let current = match load_snapshot(directory, &config.identity) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData && config.has_peers => {
                 tracing::error!(directory = %directory.display(), "{error}; recovering from peers");
                 quarantine_snapshot(directory)?;
-                attachments = AttachmentSet::new(directory);
                 None
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -142,13 +124,7 @@ impl SnapshotStore {
                 fs::remove_file(path)?;
             }
         }
-        if current.is_some() {
-            // A process that was killed may have left the manifest's name unsynced, and its predecessor needs other files.
-            fs::sync_directory(directory)?;
-            attachments.remove_unused_files()?;
-        }
         Ok(Self {
-            attachments,
             directory: directory.clone(),
             identity: config.identity.clone(),
             current: watch::Sender::new(current.map(Arc::new)),
@@ -201,18 +177,6 @@ impl SnapshotStore {
         NamedTempFile::new_in(&self.directory)
     }
 
-    /// Makes the fsynced `file` an attachment. Blocks.
-    pub fn add_attachment(&self, descriptor: AttachmentDescriptor, file: NamedTempFile) -> io::Result<Arc<Attachment>> {
-        let _guard = self.lock_files()?;
-        self.attachments.persist_file(descriptor, file)
-    }
-
-    /// Deletes the attachments that no snapshot and no user has. Blocks.
-    pub fn remove_unused_attachments(&self) -> io::Result<()> {
-        let _guard = self.lock_files()?;
-        self.attachments.remove_unused_files()
-    }
-
     /// Makes `staged` the current snapshot, unless the current one is later. Blocks.
     pub fn replace_current(&self, staged: StagedSnapshot) -> io::Result<()> {
         self.replace_with_retries(staged, || false)
@@ -220,7 +184,7 @@ impl SnapshotStore {
 
     /// Like [`SnapshotStore::replace_current`], and repeats a failed attempt while `should_retry` holds. Blocks.
     pub fn replace_with_retries(&self, mut staged: StagedSnapshot, should_retry: impl Fn() -> bool) -> io::Result<()> {
-        let mut uncertain_attachments = self.replacement.lock();
+        let _replacement = self.replacement.lock();
         if self.get_position() > Some(staged.descriptor.position) {
             return Ok(());
         }
@@ -228,10 +192,7 @@ impl SnapshotStore {
         let data_path = get_data_path(&self.directory, &staged.descriptor);
         while let Err(error) = self.write_files(&mut staged.file, &data_path, &frame) {
             if !should_retry() {
-                if !self.remove_unreferenced_file(&data_path, &frame) {
-                    let attachments = staged.attachments.into_iter();
-                    uncertain_attachments.extend(attachments.map(|attachment| (attachment.get_id(), attachment)));
-                }
+                self.remove_unreferenced_file(&data_path, &frame).ok();
                 return Err(error);
             }
             let message = format!("cannot install a snapshot in {}: {error}", self.directory.display());
@@ -243,9 +204,7 @@ impl SnapshotStore {
         self.replacement_error.lock().take();
         let _guard = self.lock_files()?;
         let file = staged.file.persist(&data_path)?;
-        let snapshot = StoredSnapshot::new(&self.directory, staged.descriptor, file, staged.attachments);
-        self.current.send_replace(Some(Arc::new(snapshot)));
-        uncertain_attachments.clear();
+        self.current.send_replace(Some(Arc::new(StoredSnapshot::new(&self.directory, staged.descriptor, file))));
         if let Err(error) = self.remove_other_files(&data_path) {
             tracing::warn!(directory = %self.directory.display(), %error, "cannot delete a replaced snapshot");
         }
@@ -265,24 +224,19 @@ impl SnapshotStore {
     }
 
     /// Deletes the data file of a failed replacement, unless its `frame` may have become the manifest all the same.
-    /// Returns false in that case.
-    fn remove_unreferenced_file(&self, data_path: &Path, frame: &[u8]) -> bool {
-        let Ok(_guard) = self.lock_files() else { return false };
+    fn remove_unreferenced_file(&self, data_path: &Path, frame: &[u8]) -> io::Result<()> {
+        let _guard = self.lock_files()?;
         let may_be_referenced = match fs::read(self.directory.join(MANIFEST_NAME)) {
             Ok(manifest) => manifest == frame,
             Err(error) => !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::IsADirectory),
         };
-        if !may_be_referenced {
-            fs::remove_file(data_path).ok();
-        }
-        !may_be_referenced
+        if may_be_referenced { Ok(()) } else { fs::remove_file(data_path) }
     }
 
-    /// Deletes the data files other than `data_path`, which the durable manifest must name, and the unused attachments.
+    /// Deletes the data files other than `data_path`, which the durable manifest must name.
     fn remove_other_files(&self, data_path: &Path) -> io::Result<()> {
         let paths = fs::list_directory(&self.directory)?.into_iter();
-        paths.filter(|path| has_extension(path, DATA_EXTENSION) && path != data_path).try_for_each(fs::remove_file)?;
-        self.attachments.remove_unused_files()
+        paths.filter(|path| has_extension(path, DATA_EXTENSION) && path != data_path).try_for_each(fs::remove_file)
     }
 
     /// Opens the current snapshot with a cursor of its own. Blocks.
@@ -290,7 +244,7 @@ impl SnapshotStore {
         let _guard = self.lock_files()?;
         let Some(current) = self.get_current() else { return Ok(None) };
         let file = File::open(get_data_path(&self.directory, &current.descriptor))?;
-        Ok(Some(Snapshot { position: current.descriptor.position, file, attachments: current.attachments.clone() }))
+        Ok(Some(Snapshot { position: current.descriptor.position, file }))
     }
 }
 
@@ -298,16 +252,12 @@ fn get_data_path(directory: &Path, descriptor: &SnapshotDescriptor) -> PathBuf {
     directory.join(format!("{}-{:016x}.{DATA_EXTENSION}", descriptor.position.index, descriptor.id))
 }
 
-pub fn has_extension(path: &Path, extension: &str) -> bool {
+fn has_extension(path: &Path, extension: &str) -> bool {
     path.extension().is_some_and(|actual| actual == extension)
 }
 
 /// Corruption is reported as [`io::ErrorKind::InvalidData`].
-fn load_snapshot(
-    directory: &Path,
-    identity: &FileIdentity,
-    attachments: &AttachmentSet,
-) -> io::Result<Option<StoredSnapshot>> {
+fn load_snapshot(directory: &Path, identity: &FileIdentity) -> io::Result<Option<StoredSnapshot>> {
     let report_corruption = |cause: &str| io::Error::new(io::ErrorKind::InvalidData, cause);
     let manifest = match fs::read(directory.join(MANIFEST_NAME)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -326,16 +276,13 @@ fn load_snapshot(
     if compute_checksum(&file)? != (descriptor.length, descriptor.checksum) {
         return Err(report_corruption("the snapshot's checksum does not match its manifest"));
     }
-    let attachments = descriptor.attachments.iter().map(|descriptor| attachments.open_attachment(*descriptor));
-    let attachments = attachments.collect::<io::Result<_>>()?;
-    Ok(Some(StoredSnapshot::new(directory, descriptor, file, attachments)))
+    Ok(Some(StoredSnapshot::new(directory, descriptor, file)))
 }
 
 /// Renames the snapshot files, so that an operator can still inspect them.
 fn quarantine_snapshot(directory: &Path) -> io::Result<()> {
     for path in fs::list_directory(directory)? {
-        let is_data = [DATA_EXTENSION, ATTACHMENT_EXTENSION].iter().any(|extension| has_extension(&path, extension));
-        if is_data || path.ends_with(MANIFEST_NAME) {
+        if has_extension(&path, DATA_EXTENSION) || path.ends_with(MANIFEST_NAME) {
             fs::rename(&path, build_copy_path(&path, "corrupt"))?;
         }
     }
@@ -343,7 +290,7 @@ fn quarantine_snapshot(directory: &Path) -> io::Result<()> {
 }
 
 /// Returns the length and the CRC-32 of `file`.
-pub fn compute_checksum(file: &File) -> io::Result<(u64, u32)> {
+fn compute_checksum(file: &File) -> io::Result<(u64, u32)> {
     let length = file.get_length()?;
     let mut hasher = crc32fast::Hasher::new();
     let mut buffer = vec![0; CHUNK_BYTES as usize];

@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::attachment::AttachmentDescriptor;
 use crate::disk::{Stored, StoredPosition};
 use crate::snapshot::SnapshotDescriptor;
 use crate::wal::{FileIdentity, StoredIdentity, StoredMembership};
@@ -17,21 +16,12 @@ pub struct Manifest {
     membership: StoredMembership,
     length: u64,
     checksum: u32,
-    /// The identifier, the length and the checksum of each.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    attachments: Vec<(u64, u64, u32)>,
 }
 
 impl Manifest {
     pub fn new(identity: &FileIdentity, descriptor: &SnapshotDescriptor) -> Self {
-        let SnapshotDescriptor {
-            id,
-            position,
-            membership: (membership_position, ref membership),
-            length,
-            checksum,
-            ..
-        } = *descriptor;
+        let SnapshotDescriptor { id, position, membership: (membership_position, ref membership), length, checksum } =
+            *descriptor;
         Self {
             identity: identity.into(),
             id,
@@ -40,21 +30,13 @@ impl Manifest {
             membership: membership.into(),
             length,
             checksum,
-            attachments: descriptor.attachments.iter().map(|file| (file.id, file.length, file.checksum)).collect(),
         }
     }
 
     pub fn into_parts(self) -> (FileIdentity, SnapshotDescriptor) {
-        let Self { identity, id, position, membership_position, membership, length, checksum, attachments } = self;
-        let attachments = attachments
-            .into_iter()
-            .map(|(id, length, checksum)| AttachmentDescriptor { id, length, checksum })
-            .collect();
+        let Self { identity, id, position, membership_position, membership, length, checksum } = self;
         let membership = (membership_position.into(), membership.into());
-        (
-            identity.into(),
-            SnapshotDescriptor { id, position: position.into(), membership, length, checksum, attachments },
-        )
+        (identity.into(), SnapshotDescriptor { id, position: position.into(), membership, length, checksum })
     }
 }
 
@@ -73,6 +55,6 @@ impl Stored for Manifest {
         (identity, id, position, membership_position, membership, length, checksum): Self::Format1,
     ) -> Self {
         let (identity, membership) = (Stored::from_format_1(identity), Stored::from_format_1(membership));
-        Self { identity, id, position, membership_position, membership, length, checksum, attachments: Vec::new() }
+        Self { identity, id, position, membership_position, membership, length, checksum }
     }
 }

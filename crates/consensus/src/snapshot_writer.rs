@@ -7,21 +7,18 @@ use std::time::Duration;
 use tidemark_runtime::fs::NamedTempFile;
 use tokio::time::Instant;
 
-use crate::Attachment;
 use crate::disk_space::{DiskSpace, StagedBytes};
 
 /// The file is synced after every so many bytes. One large sync would stall the syncs of the logs.
 const SYNC_INTERVAL_BYTES: u64 = 2 << 20;
 const MAX_PAUSE: Duration = Duration::from_millis(60);
 
-/// A temporary file for [`Group::register_snapshot`](crate::Group::register_snapshot) or
-/// [`Group::add_attachment`](crate::Group::add_attachment). Writes block and are not buffered. After an error the writer must be discarded.
+/// A temporary file for [`Group::register_snapshot`](crate::Group::register_snapshot). Writes block and
+/// are not buffered. After an error the writer must be discarded.
 pub struct SnapshotWriter {
     pub(crate) file: NamedTempFile,
     pub(crate) hasher: crc32fast::Hasher,
     pub(crate) staged_bytes: StagedBytes,
-    pub(crate) attachments: Vec<Arc<Attachment>>,
-    keeps_page_cache: bool,
     length: u64,
     synced_length: u64,
     pause_ratio: u32,
@@ -32,33 +29,13 @@ pub struct SnapshotWriter {
 impl SnapshotWriter {
     pub(crate) fn new(file: NamedTempFile, disk_space: &Arc<DiskSpace>) -> Self {
         let (hasher, staged_bytes) = (crc32fast::Hasher::new(), StagedBytes::new(disk_space));
-        Self {
-            file,
-            hasher,
-            staged_bytes,
-            attachments: Vec::new(),
-            keeps_page_cache: false,
-            length: 0,
-            synced_length: 0,
-            pause_ratio: 0,
-            resumed_at: Instant::now(),
-        }
+        Self { file, hasher, staged_bytes, length: 0, synced_length: 0, pause_ratio: 0, resumed_at: Instant::now() }
     }
 
     /// Makes the writer pause `pause_ratio` times as long as it and its caller have worked, which
     /// leaves the rest of the disk's and the processor's time to others.
     pub fn set_pause_ratio(&mut self, pause_ratio: u32) {
         self.pause_ratio = pause_ratio;
-    }
-
-    /// Leaves the written bytes in the page cache, for a file that is read soon.
-    pub fn keep_page_cache(&mut self) {
-        self.keeps_page_cache = true;
-    }
-
-    /// Makes `attachments` part of the snapshot.
-    pub fn set_attachments(&mut self, attachments: Vec<Arc<Attachment>>) {
-        self.attachments = attachments;
     }
 
     /// Returns the number of bytes written.
@@ -72,9 +49,7 @@ impl Write for SnapshotWriter {
         if self.length - self.synced_length >= SYNC_INTERVAL_BYTES {
             self.file.as_file().sync_data()?;
             self.synced_length = self.length;
-            if !self.keeps_page_cache {
-                self.file.as_file().release_page_cache(self.length);
-            }
+            self.file.as_file().release_page_cache(self.length);
             tidemark_runtime::thread::sleep(MAX_PAUSE.min(self.pause_ratio * self.resumed_at.elapsed()));
             self.resumed_at = Instant::now();
         }

@@ -15,7 +15,6 @@ use crate::compaction::{compact_log, reclaim_disk_space};
 use crate::raft::{Raft, RaftMetrics, start_raft, to_position, to_term};
 use crate::readmission::{Agreement, list_stable_voters};
 use crate::replica::Replica;
-use crate::scrub::scrub_attachments;
 use crate::startup::{Rejoin, announce_to_voters, has_reached_floor, refresh_floor, rejoin_group};
 use crate::succession::choose_successor;
 use crate::unreadable::discard_unreadable_entries;
@@ -57,7 +56,6 @@ async fn run_replica(replica: &Arc<Replica>) -> anyhow::Result<()> {
         follow_advice(replica),
         maintain_membership(replica, &raft),
         compact_log(replica, &raft),
-        scrub_attachments(replica),
         discard_unreadable_entries(replica),
         reclaim_disk_space(replica).map(|_| Ok(())),
     )?;

@@ -39,12 +39,6 @@ pub struct Config {
     /// The number of replicas of a new log.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
     pub log_replicas: u8,
-    /// An unpartitioned table whose changes exceed this rate moves to a log of its own, if other tables are busy too.
-    #[arg(long, default_value_t = 16 << 20)]
-    pub hot_table_bytes_per_second: u64,
-    /// Four views of one cluster that each have this much state compute an equal join or grouping once.
-    #[arg(long, default_value_t = 1 << 20)]
-    pub min_shared_view_bytes: u64,
     /// No cut gets an earlier timestamp, in milliseconds since 1970.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=crate::term::MAX_REQUESTED_TIMESTAMP))]
     pub min_timestamp: u64,

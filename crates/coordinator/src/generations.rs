@@ -20,7 +20,6 @@ use crate::partition_count::{CountPolicy, choose_first_count, is_skewed};
 use crate::placement::{CATCH_UP_MARGIN_MS, WorkerHealth};
 use crate::reconciler::CostModel;
 use crate::replacements::build_staging_change;
-use crate::sharing::SharingPolicy;
 use crate::stage_planning::{PlanQueue, PlanRequest};
 use crate::view_placement::ClusterWorkers;
 
@@ -47,9 +46,6 @@ pub(crate) struct Review<'a, Health> {
     pub throttling_views: &'a BTreeSet<CollectionId>,
     /// The number of replicas of a new log.
     pub log_replica_count: usize,
-    pub hot_table_bytes_per_second: u64,
-    /// See [`Config::min_shared_view_bytes`](crate::Config::min_shared_view_bytes).
-    pub min_shared_bytes: u64,
     pub last_cut: Timestamp,
     /// No transaction and no read of the default history has an earlier timestamp.
     pub oldest_read: Timestamp,
@@ -57,24 +53,19 @@ pub(crate) struct Review<'a, Health> {
     pub now_ms: u64,
 }
 
-/// How a generation splits its view, and what it shares.
+/// How a generation splits its view.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Shape {
     pub range_count: u32,
     hot_keys: HotKeys,
-    shared_stage: Option<CollectionId>,
 }
 
 impl Shape {
-    fn new(range_count: u32, shared_stage: Option<CollectionId>) -> Self {
-        Self { range_count, hot_keys: HotKeys::new(), shared_stage }
-    }
-
     fn from_generation(generation: &Generation) -> Self {
         let hot_keys = generation.plan.as_ref().map(|plan| plan.hot_keys.clone()).unwrap_or_default();
         // A generation whose stored stages were unusable keeps its ranges, but runs only the first one.
         let range_count = if generation.plan.is_some() { generation.get_range_count() } else { 1 };
-        Self { range_count, hot_keys, shared_stage: generation.get_shared_stage() }
+        Self { range_count, hot_keys }
     }
 }
 
@@ -107,28 +98,14 @@ pub(crate) fn needs_one_output(item: &Item, generation: &Generation) -> bool {
 #[derive(Default)]
 struct ViewState {
     count_policy: CountPolicy,
-    /// The `RETAIN HISTORY` duration with which the planner could not split the view's own plan.
+    /// The `RETAIN HISTORY` duration with which the planner could not split the view.
     unsplittable_retention_ms: Option<u64>,
-    /// The shared stage over which the planner could not split the view, and the `RETAIN HISTORY` duration at that time.
-    unsplittable_reader: Option<(CollectionId, u64)>,
-}
-
-impl ViewState {
-    /// Returns whether the planner could not split the plan of the view `item` that reads `shared_stage`.
-    fn is_unsplittable(&self, item: &Item, shared_stage: Option<CollectionId>) -> bool {
-        let retention_ms = item.get_retain_history_ms();
-        match shared_stage {
-            None => self.unsplittable_retention_ms == Some(retention_ms),
-            Some(stage) => self.unsplittable_reader == Some((stage, retention_ms)),
-        }
-    }
 }
 
 /// The leader's decisions about generations. Its state is volatile.
 #[derive(Default)]
 pub(crate) struct GenerationPolicy {
     pub plans: PlanQueue,
-    pub sharing: SharingPolicy,
     /// The size of all stages, once the current review has needed it.
     stage_bytes: Option<usize>,
     views: BTreeMap<CollectionId, ViewState>,
@@ -147,7 +124,7 @@ impl GenerationPolicy {
         let dropped = metadata.layouts.keys().filter(|view| metadata.catalog.get_item(**view).is_none());
         let mut changes: Vec<_> = dropped.map(|view| MetadataChange::ChangeLayout(*view, LayoutChange::Drop)).collect();
         let (mut repartitions, mut last_generation) = (Vec::new(), metadata.last_generation);
-        for item in metadata.catalog.list_maintained_views() {
+        for item in metadata.catalog.list_items() {
             let Some(view) = item.as_materialized_view() else { continue };
             let layout = metadata.layouts.get(&item.id);
             if let Some((layout, staged)) = layout.zip(metadata.catalog.get_staged_view(item.id))
@@ -158,12 +135,7 @@ impl GenerationPolicy {
             }
             let shape = match layout.map(|layout| (layout, self.find_next_shape(item, layout, review))) {
                 None => {
-                    let range_count = choose_first_range_count(review.get_costs(), view);
-                    // The stages of a split view were planned before its DDL, without the shared one.
-                    Shape::new(
-                        range_count,
-                        self.sharing.choose_stage(item.id, None, review).filter(|_| range_count == 1),
-                    )
+                    Shape { range_count: choose_first_range_count(review.get_costs(), view), hot_keys: HotKeys::new() }
                 }
                 // Retained history starts with the first generation that has one output, so that cannot wait for a later cut.
                 Some((layout, Some(shape))) if needs_one_output(item, get_newest(layout)) => shape,
@@ -178,10 +150,6 @@ impl GenerationPolicy {
                 }
             };
             let plan = self.take_stages(metadata, item, &shape);
-            let awaits_planner = plan.is_none() && shape.range_count > 1 && !self.views.contains_key(&item.id);
-            if awaits_planner && metadata.catalog.get_shared_stage(item.id).is_some() {
-                continue;
-            }
             // The only partition of a view that has never been split has the identifier of the view itself.
             let needs_id = layout.is_some() || plan.is_some();
             last_generation += u32::from(needs_id);
@@ -218,7 +186,7 @@ impl GenerationPolicy {
         let current_count = current.get_range_count().min(find_max_range_count(review.metadata, view)?);
         let range_count =
             view.partition_count.unwrap_or(choose_first_range_count(review.get_costs(), view).max(current_count));
-        let shape = Shape::new(range_count, None);
+        let shape = Shape { range_count, hot_keys: HotKeys::new() };
         let mut plan = None;
         if range_count > 1 {
             let request = PlanRequest {
@@ -240,31 +208,12 @@ impl GenerationPolicy {
     pub(crate) fn take_generation(&mut self, metadata: &Metadata, repartition: &Repartition) -> Option<MetadataChange> {
         let Repartition { item, shape, .. } = repartition;
         let plan = self.take_stages(metadata, item, shape);
-        (plan.is_some() || shape.range_count == 1 && shape.shared_stage.is_none())
+        (plan.is_some() || shape.range_count == 1)
             .then(|| build_addition(item, metadata.last_generation + 1, shape, plan))
     }
 
     /// Returns the stages for `shape`, or `None` if the view is to run as one partition or they are not planned yet.
     fn take_stages(&mut self, metadata: &Metadata, item: &Arc<Item>, shape: &Shape) -> Option<Arc<PhysicalPlan>> {
-        let Some(stage) = shape.shared_stage else { return self.take_split_stages(metadata, item, shape) };
-        let reader = self.sharing.rewrite_view(metadata, item, stage)?;
-        let mut plan = match shape.range_count {
-            1 => {
-                let relation = reader.as_materialized_view()?.dataflow_plan.optimized_plan.as_deref()?.clone();
-                Some(PhysicalPlan::new_unsplit(relation))
-                    .filter(|plan| plan.is_storable() && self.reserve_stage_bytes(metadata, plan))?
-            }
-            _ => Arc::unwrap_or_clone(self.take_split_stages(metadata, &reader, shape)?),
-        };
-        // A plan that only gathers the output of its predecessor reads what that one does.
-        if plan.exchanges.iter().chain([&plan.output]).any(|own| own.relation.list_collections().contains(&stage)) {
-            plan.shared_stage = Some(stage);
-        }
-        Some(Arc::new(plan))
-    }
-
-    /// Like [`Self::take_stages`] for the optimized plan of `item`, whatever stage `shape` shares.
-    fn take_split_stages(&mut self, metadata: &Metadata, item: &Arc<Item>, shape: &Shape) -> Option<Arc<PhysicalPlan>> {
         if shape.range_count == 1 {
             return None;
         }
@@ -283,12 +232,8 @@ impl GenerationPolicy {
         if plan.is_none() {
             tracing::info!(view = %item.name, "the view cannot be split, or its stages exceed a size limit");
         }
-        let state = self.views.entry(item.id).or_default();
-        let retention_ms = plan.is_none().then(|| item.get_retain_history_ms());
-        match shape.shared_stage {
-            None => state.unsplittable_retention_ms = retention_ms,
-            Some(stage) => state.unsplittable_reader = retention_ms.map(|retention_ms| (stage, retention_ms)),
-        }
+        self.views.entry(item.id).or_default().unsplittable_retention_ms =
+            plan.is_none().then(|| item.get_retain_history_ms());
         plan
     }
 
@@ -326,19 +271,10 @@ impl GenerationPolicy {
             }
         }
         shape.range_count = view.partition_count.unwrap_or(shape.range_count);
-        // `PARTITIONS` takes precedence over a shared stage that leaves the view no operator to split.
-        let must_split = view.partition_count > Some(1) && !state.is_unsplittable(item, None);
-        let shared_stage = self.sharing.choose_stage(item.id, Some(layout), review);
-        let shared_stage = shared_stage.filter(|stage| !(must_split && state.is_unsplittable(item, Some(*stage))));
-        if shared_stage != shape.shared_stage {
-            // Hot keys belong to the routes of one plan.
-            shape = Shape::new(shape.range_count, shared_stage);
-        }
         let has_idle_ranges = newest.plan.is_none() && newest.get_range_count() > 1;
-        let must_replace =
-            has_idle_ranges || needs_one_output(item, newest) || shared_stage != newest.get_shared_stage();
-        if state.is_unsplittable(item, shared_stage) && shape.range_count > 1 {
-            return must_replace.then(|| Shape::new(1, shared_stage));
+        let must_replace = has_idle_ranges || needs_one_output(item, newest);
+        if state.unsplittable_retention_ms == Some(item.get_retain_history_ms()) && shape.range_count > 1 {
+            return must_replace.then(|| Shape { range_count: 1, hot_keys: HotKeys::new() });
         }
         (must_replace || shape != Shape::from_generation(newest)).then_some(shape)
     }
@@ -368,16 +304,12 @@ impl<Health: WorkerHealth> Review<'_, Health> {
             || self.loads.get_utilization_percent(item.id, newest, |_, _| true) >= SATURATED_PERCENT;
         let min_millicores = if is_behind { OVERLOAD_MILLICORES / 2 } else { OVERLOAD_MILLICORES };
         let is_overloaded = costs.iter().any(|cost| cost.millicores >= min_millicores);
-        if newest.get_shared_stage().is_some_and(|stage| crate::sharing::is_stopped(stage, self)) {
-            Cause::MemoryShortage
-        } else if is_overloaded && shape.range_count >= range_count {
+        if is_overloaded && shape.range_count >= range_count {
             Cause::Overload
         } else if is_fixed && shape.range_count != range_count {
             Cause::PartitionsOption
         } else if shape.range_count < range_count {
             Cause::LowCost
-        } else if shape.range_count == range_count && shape.shared_stage != newest.get_shared_stage() {
-            Cause::SharedStage
         } else {
             Cause::HighCost
         }

@@ -23,13 +23,11 @@ use crate::config::{Config, to_millis};
 use crate::copies::{CopyPolicy, list_paced_copies};
 use crate::ddl_admission::DdlAdmission;
 use crate::exclusions::exclude_awaited_member;
-use crate::former_inputs::{DEADLINE_MARGIN_MS, check_former_inputs};
 use crate::generations::{Review, choose_first_range_count};
 use crate::history::HistoryPolicy;
 use crate::lanes::assign_lanes;
 use crate::loads::ViewLoads;
 use crate::log_leaders::{LogLeaders, Observations};
-use crate::log_removal::LogRemoval;
 use crate::metadata_draft::{ChangeRequest, MetadataDraft};
 use crate::node_monitor::NodeMonitor;
 use crate::placement::{self, CATCH_UP_MARGIN_MS, WorkerHealth};
@@ -58,7 +56,6 @@ pub(crate) struct Leader {
     monitor: NodeMonitor,
     witnesses: Witnesses,
     log_leaders: LogLeaders,
-    log_removal: LogRemoval,
     history: HistoryPolicy,
     copies: CopyPolicy,
     reconciler: Reconciler,
@@ -103,7 +100,6 @@ impl Leader {
             monitor: NodeMonitor::default(),
             witnesses: Witnesses::new(to_millis(config.node_timeout)),
             log_leaders: LogLeaders::default(),
-            log_removal: LogRemoval::default(),
             history: HistoryPolicy::new(config, state, 0),
             copies: CopyPolicy::new(&state.metadata),
             reconciler: Reconciler::default(),
@@ -174,7 +170,7 @@ impl Leader {
                 (record.archives, record.is_history_full) = (statuses, is_history_full)
             }
             (Report::CompleteHistories(logs), Some(record)) => record.complete_histories = logs,
-            (Report::DiskFailure(has_failed), Some(record)) => record.has_disk_failed = has_failed,
+            (Report::RemovalFailure(has_failed), Some(record)) => record.has_removal_failed = has_failed,
             (Report::RoundTrips(round_trips_ms), Some(record)) => record.round_trips_ms = round_trips_ms,
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
             (Report::Lookups(demands), Some(_)) => self.copies.record_demands(node, demands),
@@ -247,10 +243,6 @@ impl Leader {
         self.next_placement_ms = now_ms;
     }
 
-    pub(crate) fn remove_planned_requests(&mut self, requests: &mut Vec<PlanRequest>) {
-        self.reconciler.generations.plans.remove_planned_requests(requests, self.active_ms);
-    }
-
     pub(crate) fn get_cut_deadline_ms(&self) -> u64 {
         self.schedule.get_deadline_ms()
     }
@@ -276,7 +268,6 @@ impl Leader {
         let is_upgraded = self.upgrade.push_step(&mut draft, &mut command);
         draft.push_changes(crate::cluster_version::plan_first_version(&state.metadata));
         self.admission.start_command();
-        self.cut_builder.discard_logs(|log| state.metadata.catalog.is_log_removed(log));
         let logs = self.cut_builder.build_advances(time.timestamp, min_catalog_version, |decision| {
             let operations = &decision.dependencies.operations;
             if state.find_outcome(decision.id).is_some() {
@@ -285,7 +276,6 @@ impl Leader {
             // The client repeats a transaction that a full command has refused.
             let is_committed = is_upgraded
                 && !self.admission.must_defer(operations)
-                && check_former_inputs(draft.get_metadata(), &self.monitor, operations).is_ok()
                 && self.admission.admit_operations(&draft.get_metadata().catalog, operations).is_ok()
                 && draft.commit_transaction(&decision.dependencies).is_ok();
             if !is_committed {
@@ -297,14 +287,12 @@ impl Leader {
             if time.timestamp <= request_id.deadline && state.get_request_status(request_id) == RequestStatus::Pending {
                 let operations =
                     if let ChangeRequest::ExecuteDdl(operations) = &request { &operations[..] } else { &[] };
-                let retention = check_former_inputs(draft.get_metadata(), &self.monitor, operations);
-                let awaits_archive = retention.is_err() && time.timestamp + DEADLINE_MARGIN_MS < request_id.deadline;
-                if !is_upgraded || awaits_archive || self.admission.must_defer(operations) {
+                if !is_upgraded || self.admission.must_defer(operations) {
                     self.submit_request(request_id, request, now_ms);
                     continue;
                 }
                 let admission = self.admission.admit_operations(&draft.get_metadata().catalog, operations);
-                let admission = admission.and(retention).and_then(|()| {
+                let admission = admission.and_then(|()| {
                     crate::drains::check_successors(&request, draft.get_metadata(), state, &self.monitor)
                 });
                 let reset_witnesses = |metadata: &Metadata| self.witnesses.reset_set(metadata, self.active_ms);
@@ -389,9 +377,7 @@ impl Leader {
             compaction: &self.compaction,
             frontiers: &self.frontiers,
             throttling_views: &self.backpressure.list_causes(),
-            min_shared_bytes: self.config.min_shared_view_bytes,
             log_replica_count: self.config.log_replicas.into(),
-            hot_table_bytes_per_second: self.config.hot_table_bytes_per_second,
             last_cut: state.last_cut,
             // An idle transaction must not keep two generations running for good.
             oldest_read: self
@@ -404,8 +390,6 @@ impl Leader {
         if self.reconciler.review_placement(&review, draft) {
             self.placement_version = draft.get_metadata().version;
         }
-        let get_position = |log| self.cut_builder.get_cut_position(log);
-        draft.push_changes(self.log_removal.review_logs(draft.get_metadata(), get_position, self.active_ms));
         draft.push_changes(placement::remove_drained_nodes(draft.get_metadata(), &health));
     }
 
@@ -446,7 +430,6 @@ impl Leader {
     pub(crate) fn record_round_trip(&mut self, round_trip_us: u64) {
         let worker_count = self.frontiers.get_paced_worker_count();
         self.schedule.set_timing(worker_count, round_trip_us);
-        self.schedule.set_active_view_count(self.loads.count_active_replicas() / worker_count.max(1));
     }
 
     /// Returns the latest cut that pacing and the witnesses allow to be published now.

@@ -46,11 +46,6 @@ impl std::iter::Sum for Cost {
     }
 }
 
-/// Returns whether a replica uses a thousandth of a core, as one does that steps at every other cut.
-fn is_active(load: &PartitionLoad) -> bool {
-    load.millicores.is_some_and(|millicores| millicores > 0)
-}
-
 struct ReplicaLoad {
     latest: PartitionLoad,
     sustained_millicores: Option<f64>,
@@ -71,8 +66,6 @@ impl ReplicaLoad {
 pub(crate) struct ViewLoads {
     replicas: BTreeMap<NodeId, BTreeMap<PartitionId, ReplicaLoad>>,
     utilizations: BTreeMap<NodeId, BTreeMap<PartitionId, u8>>,
-    /// How many of `replicas` are active.
-    active_replica_count: usize,
     pub memory: WorkerMemory,
     pub nodes: NodeLoads,
 }
@@ -81,8 +74,7 @@ impl ViewLoads {
     /// Replaces the measurements of `node`.
     pub(crate) fn record_loads(&mut self, node: NodeId, loads: Vec<PartitionLoad>, free_bytes: u64, now_ms: u64) {
         self.memory.record_loads(node, &loads, free_bytes, now_ms);
-        let previous = self.remove_replicas(node);
-        self.active_replica_count += loads.iter().filter(|load| is_active(load)).count();
+        let previous = self.replicas.remove(&node).unwrap_or_default();
         let update_replica = |latest: PartitionLoad| {
             let average = previous.get(&latest.partition).and_then(|replica| replica.sustained_millicores);
             let update_average =
@@ -91,17 +83,6 @@ impl ViewLoads {
             (latest.partition, ReplicaLoad { latest, sustained_millicores })
         };
         self.replicas.insert(node, loads.into_iter().map(update_replica).collect());
-    }
-
-    fn remove_replicas(&mut self, node: NodeId) -> BTreeMap<PartitionId, ReplicaLoad> {
-        let replicas = self.replicas.remove(&node).unwrap_or_default();
-        self.active_replica_count -= replicas.values().filter(|replica| is_active(&replica.latest)).count();
-        replicas
-    }
-
-    /// Returns the number of replicas on all workers that have steady input.
-    pub(crate) fn count_active_replicas(&self) -> usize {
-        self.active_replica_count
     }
 
     pub(crate) fn record_utilizations(&mut self, node: NodeId, percents: BTreeMap<PartitionId, u8>) {
@@ -124,7 +105,7 @@ impl ViewLoads {
     }
 
     pub(crate) fn remove_node(&mut self, node: NodeId) {
-        self.remove_replicas(node);
+        self.replicas.remove(&node);
         self.utilizations.remove(&node);
         self.memory.remove_node(node);
         self.nodes.remove_node(node);
@@ -174,20 +155,16 @@ impl ViewLoads {
         Some(costs)
     }
 
-    /// Returns the sums over the partitions of each view's current generation, with the oldest replica of each. A shared stage
-    /// counts in full for each of its readers.
+    /// Returns the sums over the partitions of each view's current generation, with the oldest replica of each.
     pub(crate) fn sum_statistics(&self, metadata: &Metadata) -> BTreeMap<CollectionId, ViewStatistics> {
         let mut totals = BTreeMap::<_, ViewStatistics>::new();
         for (view, layout) in metadata.layouts.iter() {
             let total = totals.entry(*view).or_default();
-            let stage = layout.get_current().get_shared_stage().and_then(|id| metadata.layouts.get_key_value(&id));
-            let layouts = stage.into_iter().chain([(view, layout)]);
-            for (partition, nodes) in layouts.flat_map(|(id, layout)| layout.get_current().list_partitions(*id)) {
+            for (partition, nodes) in layout.get_current().list_partitions(*view) {
                 let Some(replica) = self.list_replicas(partition, nodes).next() else { continue };
                 let statistics = &replica.latest.statistics;
                 total.state_bytes += statistics.state_bytes;
                 total.cpu_us += statistics.cpu_us;
-                total.source_cpu_us += statistics.source_cpu_us;
                 total.input_change_count += statistics.input_change_count;
                 // The partitions step at the same time.
                 total.paced_us = total.paced_us.max(statistics.paced_us);

@@ -60,7 +60,6 @@ pub(crate) struct LogLeaders {
 impl LogLeaders {
     /// Takes one sample of every log, and returns the resulting changes.
     pub(crate) fn record_sample(&mut self, observations: &Observations<'_>) -> Vec<MetadataChange> {
-        self.logs.retain(|log, _| observations.metadata.logs.contains_key(log));
         let frontends = observations.monitor.nodes.iter().filter(|(_, record)| !record.round_trips_ms.is_empty());
         let frontends = frontends.filter(|(node, _)| observations.is_up(**node));
         let round_trips: Vec<_> = frontends.map(|(_, record)| &record.round_trips_ms).collect();

@@ -27,8 +27,8 @@ pub(crate) struct NodeRecord {
     pub(crate) logs: BTreeMap<LogId, LogStatus>,
     /// Since when each replica in `logs` that has failed reports that.
     failed_since_ms: BTreeMap<LogId, u64>,
-    /// Whether an ingest worker's disk is full, or cannot delete the directory of an unassigned log.
-    pub(crate) has_disk_failed: bool,
+    /// Whether this ingest worker fails to delete the directory of an unassigned log.
+    pub(crate) has_removal_failed: bool,
     pub(crate) archives: BTreeMap<PartitionId, ArchiveStatus>,
     /// Whether this ingest worker has no space for further changes that retained history depends on.
     pub(crate) is_history_full: bool,
@@ -133,12 +133,11 @@ impl NodeMonitor {
         })
     }
 
-    /// Returns whether a majority of the replicas of the log `id`, and the successor if it is up, has copied its history. Each
-    /// of those has every time of the former member, so another member can copy from them once its disk has space.
+    /// Returns whether a majority of the replicas of the log `id`, and each one that is up, has copied its history.
     pub(crate) fn is_history_complete(&self, metadata: &Metadata, id: LogId) -> bool {
         let Some(log) = metadata.logs.get(&id) else { return false };
         let is_complete = |node| self.has_complete_history(node, id);
-        log.replicas.last().is_some_and(|node| is_complete(*node) || !is_up(metadata, *node))
+        log.replicas.iter().all(|node| is_complete(*node) || !is_up(metadata, *node))
             && has_majority(&log.replicas, |node| is_complete(node) && is_up(metadata, node))
     }
 
@@ -202,7 +201,7 @@ impl NodeMonitor {
 
     /// Returns whether `node` reports an error of its disk for any log, assigned or not.
     pub(crate) fn has_disk_error(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|record| record.has_disk_failed || !record.failed_since_ms.is_empty())
+        self.nodes.get(&node).is_some_and(|record| record.has_removal_failed || !record.failed_since_ms.is_empty())
     }
 
     /// Forgets the reports of log replicas that no longer exist. A later replica on the same node starts empty.

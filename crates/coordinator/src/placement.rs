@@ -129,9 +129,7 @@ pub(crate) fn place_logs(
     let mut loads = Loads::new(metadata, metadata.logs.values().flat_map(|log| &log.replicas));
     let mut leaders = Loads::new(metadata, metadata.logs.values().filter_map(|log| log.replicas.first()));
     let (mut changes, mut replaced_logs) = (Vec::new(), Vec::new());
-    let mut required_logs = metadata.catalog.list_used_logs();
-    required_logs.extend(metadata.catalog.list_reserved_logs());
-    for id in required_logs {
+    for id in (0..=metadata.catalog.get_max_partition_count()).map(LogId) {
         if metadata.logs.contains_key(&id) {
             continue;
         }

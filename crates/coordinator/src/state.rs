@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
-use tidemark_catalog::metadata::{Metadata, MetadataChange, MetadataUpdate};
+use tidemark_catalog::metadata::{Metadata, MetadataUpdate};
 use tidemark_consensus::disk::is_zero;
 use tidemark_protocol::control::{CommitOutcome, RequestId};
 use tidemark_repr::{CollectionId, LogId, LogPosition, SqlResult, Timestamp};
@@ -136,11 +136,6 @@ impl State {
             let log = self.logs.entry(*log).or_default();
             while let Some((timestamp, _)) = log.advances.pop_front_if(|(timestamp, _)| *timestamp <= *through) {
                 log.compacted_through = timestamp;
-            }
-        }
-        for change in command.update.iter().flat_map(|update| &update.changes) {
-            if let MetadataChange::RemoveLog(log) = change {
-                self.logs.remove(log);
             }
         }
         if command.planned_results_version.is_some() {

@@ -236,10 +236,9 @@ impl LeaderTerm {
     }
 
     /// Plans the partitioned views that `operations` create or change, within half the time until their `deadline`.
-    /// Returns whether it has finished. The view in progress is still planned and recorded, for a later call.
-    async fn plan_changed_views(self: &Arc<Self>, operations: &[CatalogOp], deadline: Timestamp) -> bool {
+    async fn plan_changed_views(&self, operations: &[CatalogOp], deadline: Timestamp) {
         if operations.is_empty() {
-            return true;
+            return;
         }
         let (metadata, last_cut) = {
             let state = self.coordinator.state.read();
@@ -247,23 +246,12 @@ impl LeaderTerm {
         };
         let planning = async {
             let is_partitioned_view = |kind: &_| self.leader.lock().is_partitioned_view(&metadata, kind);
-            let mut requests = list_ddl_requests(&metadata, operations, &is_partitioned_view);
-            self.leader.lock().remove_planned_requests(&mut requests);
-            let Some(first) = requests.first() else { return };
-            // The previous call may still be planning this one.
-            drop(self.coordinator.planner.acquire_thread(first).await);
-            self.leader.lock().remove_planned_requests(&mut requests);
-            for request in requests {
-                let (thread, term) = (self.coordinator.planner.acquire_thread(&request).await, self.clone());
-                let plan_and_record = async move {
-                    let result = term.coordinator.planner.plan_on_thread(request, thread.clone()).await;
-                    term.update_leader(|leader, now_ms| leader.record_plan(result, now_ms));
-                };
-                tidemark_runtime::spawn(plan_and_record).await.ok();
+            for request in list_ddl_requests(&metadata, operations, &is_partitioned_view) {
+                self.plan_view(request).await;
             }
         };
         let timeout_ms = MAX_PLANNING_WAIT_MS.min(deadline.saturating_sub(last_cut) / 2);
-        tokio::time::timeout(Duration::from_millis(timeout_ms), planning).await.is_ok()
+        tokio::time::timeout(Duration::from_millis(timeout_ms), planning).await.ok();
     }
 
     async fn publish_cuts(&self) -> anyhow::Result<()> {
@@ -300,7 +288,7 @@ impl LeaderTerm {
     }
 
     /// Answers `request`, or returns `None` if the term ends first.
-    pub(crate) async fn handle_request(self: &Arc<Self>, request: ControlRequest) -> Option<ControlResponse> {
+    pub(crate) async fn handle_request(&self, request: ControlRequest) -> Option<ControlResponse> {
         let state = &self.coordinator.state;
         match request {
             ControlRequest::Register { request_id, registration } => {
@@ -328,15 +316,13 @@ impl LeaderTerm {
                 let name = client.call(()).await.map(|health| health.name);
                 Some(ControlResponse::Probed(name.map_err(|error| error.to_string())))
             }
-            ControlRequest::ReportLostCut { name, seen, is_registered } => {
+            ControlRequest::ReportLostCut { request_id, name, seen, is_registered } => {
                 // If the registered process accepts this history, the sender has another directory, such as a clone's.
                 if !is_registered && self.wait_until_following_or_down(&name).await? {
                     let message = format!("a second process of \"{name}\" has seen the cut {seen} of another history");
                     tracing::warn!("{message}");
                     return Some(ControlResponse::Changed(Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message))));
                 }
-                // The worker may have exited during that wait, so the report must not need a second request.
-                let request_id = RequestId::new(rand::random(), state.read().get_oracle_value().timestamp);
                 self.change_metadata(request_id, ChangeRequest::RecordLostCut { name, seen }).await
             }
             ControlRequest::Commit(decision) => self.commit_transaction(decision).await,
@@ -346,15 +332,9 @@ impl LeaderTerm {
             ControlRequest::FetchWriteLimits(usage) => {
                 Some(ControlResponse::WriteLimits(self.leader.lock().record_write_usage(&usage)))
             }
-            ControlRequest::PlanStages(operations) => {
-                Some(ControlResponse::StagesPlanned(self.plan_changed_views(&operations, Timestamp::MAX).await))
-            }
             ControlRequest::FetchViewStatistics => {
-                let metadata = state.read().metadata.clone();
-                let mut statistics = self.leader.lock().get_loads().sum_statistics(&metadata);
-                // The readers of a shared stage have its cost and its errors.
-                statistics.retain(|id, _| metadata.catalog.get_shared_stage(*id).is_none());
-                Some(ControlResponse::ViewStatistics(statistics))
+                let leader = self.leader.lock();
+                Some(ControlResponse::ViewStatistics(leader.get_loads().sum_statistics(&state.read().metadata)))
             }
             ControlRequest::Describe => {
                 let description =
@@ -415,7 +395,7 @@ impl LeaderTerm {
         self.wait_for_response(|published| is_past(published).then_some(ControlResponse::Changed(Ok(published)))).await
     }
 
-    async fn commit_transaction(self: &Arc<Self>, decision: CommitDecision) -> Option<ControlResponse> {
+    async fn commit_transaction(&self, decision: CommitDecision) -> Option<ControlResponse> {
         let id = decision.id;
         self.plan_changed_views(&decision.dependencies.operations, id.deadline).await;
         self.update_leader(|leader, now_ms| leader.submit_decision(decision, now_ms));

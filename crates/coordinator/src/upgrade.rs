@@ -88,13 +88,12 @@ pub(crate) fn may_have_lost_password_removals(state: &State) -> bool {
 /// Returns the changes that give each split generation of `metadata` the stages of its view in `catalog`.
 fn replan_stages(metadata: &Metadata, catalog: &Arc<Catalog>, plan_stages: PlanStages) -> Vec<MetadataChange> {
     let (mut changes, mut stage_bytes) = (Vec::new(), 0);
-    changes.extend(catalog.list_shared_stages().map(|stage| MetadataChange::SetSharedStage(stage.item.id, None)));
-    for (view, layout) in metadata.layouts.iter().filter(|(view, _)| catalog.get_shared_stage(**view).is_none()) {
+    for (view, layout) in metadata.layouts.iter() {
         let Some(item) = catalog.get_item(*view) else { continue };
         for generation in layout.list_generations().iter().filter(|generation| generation.plan.is_some()) {
             // Hot keys belong to the routes of the old plan.
             let request = PlanRequest { catalog: catalog.clone(), item: item.clone(), hot_keys: HotKeys::new() };
-            let plan = (generation.get_range_count() > 1).then(|| request.compute_result(plan_stages).plan).flatten();
+            let plan = request.compute_result(plan_stages).plan;
             stage_bytes += count_message_bytes(&plan);
             let plan = plan.filter(|_| stage_bytes <= MAX_TOTAL_STAGE_BYTES);
             let change = LayoutChange::SetStages { generation: generation.id, plan };

@@ -6,13 +6,12 @@ use tidemark_columnar::{ColumnBatch, Selection};
 use tidemark_expr::{Mfp, RelationExpr};
 use tidemark_repr::memory::{BlockCacheScope, MemoryAccount, MemoryKind};
 use tidemark_repr::{
-    CollectionId, Diff, HashRange, RowBatch, RowBatchBuilder, SqlError, SqlResult, Timestamp, UpdateBatch, WorkingSet,
+    CollectionId, Diff, RowBatch, RowBatchBuilder, SqlError, SqlResult, Timestamp, UpdateBatch, WorkingSet,
 };
 
 use crate::builder::GraphBuilder;
 use crate::graph::{BATCH_BYTES, Consumers, Edge, Limits, Node, Output, Step};
 use crate::operator::{ShardExecutor, Sharding};
-use crate::transfer::{Graph, RangeSelection, StateChunk};
 
 /// An input of a [`Dataflow`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,12 +97,6 @@ impl Dataflow {
     ) -> SqlResult<Self> {
         let sharding = (shard_count > 0).then_some(Sharding { shard_count, executor });
         Self::build(MemoryKind::ViewState, || GraphBuilder::build_plan(plan, sharding))
-    }
-
-    /// Builds only the root operator of `node`, for one step. Its `input_count` direct inputs take the indexes of sources.
-    /// `is_monotonic` promises that no diff is negative.
-    pub fn new_one_shot(node: &RelationExpr, input_count: usize, is_monotonic: bool) -> SqlResult<Self> {
-        Self::build(MemoryKind::Buffer, || GraphBuilder::build_root_operator(node, input_count, is_monotonic))
     }
 
     fn build(kind: MemoryKind, build_graph: impl FnOnce() -> SqlResult<GraphBuilder>) -> SqlResult<Self> {
@@ -224,7 +217,6 @@ impl Dataflow {
         let _scope = BlockCacheScope::enter();
         self.emit_pending_input()?;
         self.step.timestamp = timestamp;
-        self.step.meter.update_clock();
         let (node_count, consumers) = (self.nodes.len(), &mut Consumers::new(0));
         let mut output = Output { consumers, nodes: &mut self.nodes, first_node_index: 0, step: &mut self.step };
         self.memory.charge_allocations(|| (0..node_count).try_for_each(|node_index| output.flush_node(node_index)))?;
@@ -232,11 +224,6 @@ impl Dataflow {
         let mut errors = std::mem::take(&mut self.step.errors).into_iter().collect();
         tidemark_repr::consolidate(&mut errors);
         Ok(UpdateBatch { timestamp, rows: self.step.rows.finish_step(), errors })
-    }
-
-    /// Returns the least error that the current step has raised so far. Only a retraction can still cancel it.
-    pub fn find_step_error(&self) -> Option<&SqlError> {
-        self.step.errors.keys().min()
     }
 
     /// Returns the next timestamp at which a temporal filter changes the result. The caller must
@@ -302,15 +289,6 @@ impl Dataflow {
         });
     }
 
-    /// Describes the sources and the operators, which from now on are timed with `clock` while that has an owner.
-    pub fn profile_operators(
-        &mut self,
-        clock: std::sync::Weak<crate::CpuClock>,
-    ) -> Vec<tidemark_repr::profile::OperatorProfile> {
-        self.step.meter.set_requester(clock);
-        crate::profile::describe_graph(&self.sources, &self.inputs, &self.nodes)
-    }
-
     /// Returns the memory of the operators.
     pub fn get_state_bytes(&self) -> usize {
         self.memory.get_bytes()
@@ -324,47 +302,6 @@ impl Dataflow {
     /// Lists the dataflow's memory under the view `collection`.
     pub fn set_collection(&self, collection: CollectionId) {
         self.memory.set_collection(collection);
-    }
-}
-
-/// Copying the state to a dataflow of the same plan. These methods are called between two steps.
-impl Dataflow {
-    fn get_graph(&mut self) -> Graph<'_> {
-        Graph { inputs: &mut self.inputs, nodes: &mut self.nodes, step: &mut self.step }
-    }
-
-    /// Returns how to select the state of this dataflow, whose sources test for `range`, from that of the same plan with a
-    /// wider range or without those tests. Returns `None` if some state or output combines rows of several ranges.
-    pub fn select_range(&mut self, range: HashRange) -> Option<RangeSelection> {
-        let sources = self.sources.clone();
-        self.get_graph().select_range(&sources, range)
-    }
-
-    /// Starts to export the whole state or `selection`, in place of any running export. The first step must be complete.
-    pub fn start_export(&mut self, selection: Option<&RangeSelection>) -> SqlResult<()> {
-        self.get_graph().start_export(selection)
-    }
-
-    /// Returns about `target_bytes` of further state, with the changes of the state that is exported already. A failure
-    /// affects only the export, which cannot continue.
-    pub fn export_chunk(&mut self, target_bytes: usize) -> SqlResult<StateChunk> {
-        self.get_graph().export_chunk(target_bytes)
-    }
-
-    /// Ends the export, complete or not.
-    pub fn end_export(&mut self) {
-        self.get_graph().end_export();
-    }
-
-    /// Replaces the first step. The next step follows the last [imported chunk](Self::import_chunk).
-    pub fn start_import(&mut self) -> SqlResult<()> {
-        self.memory.clone().charge_allocations(|| self.get_graph().skip_first_step())
-    }
-
-    /// Adds the next chunk of an export from a build with the same [`STATE_FORMAT`](crate::STATE_FORMAT).
-    pub fn import_chunk(&mut self, bytes: &[u8]) -> SqlResult<()> {
-        let _scope = BlockCacheScope::enter();
-        self.memory.clone().charge_allocations(|| self.get_graph().import_chunk(bytes))
     }
 }
 
@@ -389,7 +326,8 @@ pub fn evaluate_operator(node: &RelationExpr, inputs: &[&RowBatch]) -> SqlResult
 /// Like [`evaluate_operator`], with a memory limit.
 pub fn evaluate_operator_with_limits(node: &RelationExpr, inputs: &[&RowBatch], limits: Limits) -> SqlResult<RowBatch> {
     let is_monotonic = (inputs.iter()).all(|batch| batch.iter().all(|(_, diff)| diff >= 0));
-    let mut dataflow = Dataflow::new_one_shot(node, inputs.len(), is_monotonic)?.with_limits(limits);
+    let build_graph = || GraphBuilder::build_root_operator(node, inputs.len(), is_monotonic);
+    let mut dataflow = Dataflow::build(MemoryKind::Buffer, build_graph)?.with_limits(limits);
     // With the right input of an outer join first, no left row is padded and then retracted.
     for (input_index, rows) in inputs.iter().enumerate().rev() {
         dataflow.push(input_index, &UpdateBatch::new(0, (*rows).clone()))?;

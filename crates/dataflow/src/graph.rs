@@ -24,9 +24,7 @@ use tidemark_repr::{
     Datum, Datums, Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp, WorkingSet,
 };
 
-use crate::profile::{CallMeter, Cost};
 use crate::result::ResultRows;
-use crate::transfer::{OperatorState, RangeColumns};
 
 /// The rows after which an operator emits its batch. The cache misses of that many rows overlap, and a few of their
 /// columns fit the first-level cache.
@@ -118,16 +116,6 @@ pub(crate) trait Operator: Send {
     /// Adds the heap memory that every step with input uses, whatever its keys.
     fn list_working_set(&self, _working_set: &mut WorkingSet) {}
 
-    /// Returns what the operator keeps between steps.
-    fn get_state(&mut self) -> OperatorState<'_> {
-        OperatorState::Opaque
-    }
-
-    /// Returns the columns that determine the hash range of an output row, given those of each of the `inputs`.
-    fn map_range_columns(&self, _inputs: &[RangeColumns]) -> Option<RangeColumns> {
-        None
-    }
-
     /// Returns the number of keys and scheduled updates that have state.
     fn count_entries(&self) -> usize {
         0
@@ -152,7 +140,7 @@ pub(crate) struct Consumers {
     /// The runs of a source's columns that are passed as one value each. `builder::fusion` chooses them.
     pub fused_columns: Vec<Range<usize>>,
     /// The size of the collection that they have received.
-    pub row_count: RowCount,
+    row_count: RowCount,
 }
 
 impl Consumers {
@@ -181,8 +169,6 @@ pub(crate) fn list_columns(batch: &ColumnBatch) -> ColumnList<'_> {
 pub(crate) struct Node {
     pub operator: Box<dyn Operator>,
     pub consumers: Consumers,
-    pub name: &'static str,
-    pub cost: Cost,
 }
 
 /// What all operators of a step share.
@@ -195,19 +181,9 @@ pub(crate) struct Step {
     pub limits: Limits,
     /// The account of the whole dataflow, which its shards share.
     pub memory: Arc<MemoryAccount>,
-    pub meter: CallMeter,
 }
 
 impl Step {
-    /// Calls `extend_rows`, whose cost belongs to no operator.
-    #[inline]
-    fn extend_result(&mut self, extend_rows: impl FnOnce(&mut ResultRows, &Limits) -> SqlResult<()>) -> SqlResult<()> {
-        let start = self.meter.start_call();
-        let result = extend_rows(&mut self.rows, &self.limits);
-        self.meter.finish_call(start);
-        result
-    }
-
     pub fn new(memory: Arc<MemoryAccount>) -> Self {
         Self {
             timestamp: 0,
@@ -216,7 +192,6 @@ impl Step {
             error_count: RowCount::default(),
             limits: Limits::default(),
             memory,
-            meter: CallMeter::default(),
         }
     }
 }
@@ -242,10 +217,11 @@ impl Output<'_> {
             charge_work(estimate_row_work(batch.get_row_count(), byte_count));
             match self.consumers.edges[edge_index] {
                 Edge::Node { node_index, port } => {
-                    self.call_node(node_index, |operator, output| operator.push_batch(port, batch, output))?;
-                    self.check_limits(0)?;
+                    let (operator, mut output) = self.split_at_node(node_index);
+                    operator.push_batch(port, batch, &mut output)?;
+                    output.check_limits(0)?;
                 }
-                Edge::Result => self.step.extend_result(|rows, limits| rows.push_batch(batch, limits))?,
+                Edge::Result => self.step.rows.push_batch(batch, &self.step.limits)?,
             }
         }
         Ok(())
@@ -264,7 +240,7 @@ impl Output<'_> {
                 let chunk = rows.split_prefix(BATCH_BYTES);
                 charge_work(estimate_row_work(chunk.len(), chunk.get_byte_size()));
                 chunk.iter().try_for_each(|(_, diff)| self.consumers.row_count.add_diff(diff))?;
-                self.step.extend_result(|rows, limits| rows.push_rows(&chunk, limits))?;
+                self.step.rows.push_rows(&chunk, &self.step.limits)?;
             }
             return Ok(());
         }
@@ -287,23 +263,16 @@ impl Output<'_> {
 
     /// Flushes the node at `node_index`.
     pub fn flush_node(&mut self, node_index: usize) -> SqlResult<()> {
-        self.call_node(node_index, |operator, output| operator.flush_step(output))
+        let (operator, mut output) = self.split_at_node(node_index);
+        operator.flush_step(&mut output)
     }
 
     #[inline]
-    fn call_node(
-        &mut self,
-        node_index: usize,
-        call: impl FnOnce(&mut dyn Operator, &mut Output) -> SqlResult<()>,
-    ) -> SqlResult<()> {
+    fn split_at_node(&mut self, node_index: usize) -> (&mut dyn Operator, Output<'_>) {
         let offset = node_index - self.first_node_index;
         let (earlier_nodes, nodes) = self.nodes.split_at_mut(offset + 1);
-        let (Node { operator, consumers, cost, .. }, start) =
-            (&mut earlier_nodes[offset], self.step.meter.start_call());
-        let result =
-            call(&mut **operator, &mut Output { consumers, nodes, first_node_index: node_index + 1, step: self.step });
-        cost.add_cost(self.step.meter.finish_call(start));
-        result
+        let Node { operator, consumers } = &mut earlier_nodes[offset];
+        (&mut **operator, Output { consumers, nodes, first_node_index: node_index + 1, step: self.step })
     }
 
     #[inline]

@@ -39,13 +39,9 @@ mod consolidation;
 mod dataflow;
 mod graph;
 mod operator;
-mod profile;
 mod result;
 mod state;
-mod transfer;
 
 pub use dataflow::{Dataflow, Source, SourceBatch, evaluate_operator, evaluate_operator_with_limits};
 pub use graph::Limits;
 pub use operator::ShardExecutor;
-pub use profile::CpuClock;
-pub use transfer::{RangeSelection, RowFilter, STATE_FORMAT, StateChunk};

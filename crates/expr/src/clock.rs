@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidemark_repr::{Arena, Datum, ScalarType, TimeZone, Timestamp};
+use tidemark_repr::{Arena, Datum, ScalarType, Timestamp};
 
 use crate::{Comparison, ContextValue, Function, ScalarExpr};
 
@@ -18,51 +18,24 @@ pub fn uses_mz_now(expression: &ScalarExpr) -> bool {
     expression.contains(is_mz_now)
 }
 
-/// Returns the only argument that is not a literal.
-fn find_operand(arguments: &[ScalarExpr]) -> Option<&ScalarExpr> {
-    let mut operands = arguments.iter().filter(|argument| argument.as_literal().is_none());
-    operands.next().filter(|_| operands.next().is_none())
-}
-
-/// Returns whether the clock `expression` changes only once a day. Calendar arithmetic then keeps the order of its values.
-fn is_daily(expression: &ScalarExpr) -> bool {
-    expression.contains(|node| match node {
-        ScalarExpr::Call { function: Function::Cast(cast), .. } => cast.to == ScalarType::Date,
-        ScalarExpr::Call { function: Function::Builtin(builtin), arguments } => {
-            builtin.get_name() == "date_trunc" && is_one_of(&arguments[0], &["day", "week", "month", "quarter", "year"])
-        }
-        _ => false,
-    })
-}
-
-fn is_one_of(expression: &ScalarExpr, words: &[&str]) -> bool {
-    matches!(expression.as_literal(), Some(Datum::Text(text)) if words.iter().any(|word| text.eq_ignore_ascii_case(word)))
-}
-
 /// Returns whether `expression` is a non-decreasing function of `mz_now()` alone.
 fn is_clock(expression: &ScalarExpr) -> bool {
-    use ScalarType::{Date, Float8, Numeric, Timestamp, TimestampTz};
-    let ScalarExpr::Call { function, arguments } = expression else { return is_mz_now(expression) };
-    let Some(operand) = find_operand(arguments).filter(|operand| is_clock(operand)) else { return false };
-    match function {
-        Function::Cast(cast) if is_mz_now(operand) => matches!(cast.to, Numeric(None) | Float8 | TimestampTz),
-        Function::Cast(cast) => match (cast.from, cast.to) {
-            (Timestamp | TimestampTz, Date) | (Date, Timestamp | TimestampTz) => true,
-            // Local time moves back at the end of daylight saving time.
-            (Timestamp | TimestampTz, Timestamp | TimestampTz) => cast.zone == TimeZone::UTC || is_daily(operand),
-            _ => false,
-        },
-        Function::Builtin(builtin) => match (builtin.get_name(), arguments.get(1).and_then(ScalarExpr::as_literal)) {
-            ("+" | "-", Some(Datum::Int(_) | Datum::Numeric(_))) => true,
-            // Months have no fixed length, and neither have days in a zone with daylight saving time.
-            ("+" | "-", Some(Datum::Interval(offset))) => {
-                is_daily(operand) || (offset.months == 0 && (offset.days == 0 || builtin.zone == TimeZone::UTC))
-            }
-            ("date_trunc", None) => true,
-            ("extract" | "date_part", None) => is_one_of(&arguments[0], &["epoch"]),
-            ("timezone", None) => is_one_of(&arguments[0], &["utc"]),
-            _ => false,
-        },
+    let ScalarExpr::Call { function, arguments } = expression else {
+        return is_mz_now(expression);
+    };
+    // Months have no fixed length, and neither have days in a zone with daylight saving time.
+    let is_fixed_offset = |operand: &ScalarExpr| match operand.as_literal() {
+        Some(Datum::Interval(interval)) => interval.months == 0 && interval.days == 0,
+        literal => matches!(literal, Some(Datum::Int(_) | Datum::Numeric(_))),
+    };
+    match (function, &arguments[..]) {
+        (Function::Cast(cast), [operand]) => {
+            use ScalarType::{Float8, Numeric, TimestampTz};
+            is_mz_now(operand) && matches!(cast.to, Numeric(None) | Float8 | TimestampTz)
+        }
+        (Function::Builtin(builtin), [operand, offset]) => {
+            matches!(builtin.get_name(), "+" | "-") && is_fixed_offset(offset) && is_clock(operand)
+        }
         _ => false,
     }
 }
@@ -91,7 +64,7 @@ fn find_first_timestamp(timestamps: Range<Timestamp>, predicate: impl Fn(Timesta
 /// Returns the timestamps at which `clock`, a function of column 0, does not overflow.
 fn find_valid_timestamps(clock: &ScalarExpr) -> Range<Timestamp> {
     let ScalarExpr::Call { arguments, .. } = clock else { return 0..END_OF_TIME };
-    let Range { start, end } = find_operand(arguments).map_or(0..0, find_valid_timestamps);
+    let Range { start, end } = find_valid_timestamps(&arguments[0]);
     let is_valid = |timestamp: Timestamp| clock.evaluate(&[Datum::Int(timestamp as i64)], &Arena::new()).is_ok();
     // One offset overflows at only one end of the range of its operand.
     match (start < end).then(|| (is_valid(start), is_valid(end - 1))) {

@@ -108,10 +108,6 @@ pub enum Function {
     AbbreviatedKey,
     /// Whether the key of the arguments has one of these hashes.
     HasHash(Box<[u16]>),
-    /// Its argument. In the residual of a join, it marks a [`RangeCondition`](crate::RangeCondition) by which to sort the state.
-    RangeCondition,
-    /// Whether the arguments, as the partition columns of a table, select the partition with this index among this many.
-    IsInPartition(u32, u32),
 }
 
 /// One input of one keyed operator of a view. It is the same in all physical plans that one build derives for the view.
@@ -175,13 +171,9 @@ impl Function {
             (Self::Any(_) | Self::All(_), [value, Datum::Array(elements)]) => {
                 self.apply_quantified(*value, elements.iter(), arena)?
             }
-            (Self::RangeCondition, [value]) => *value,
             (Self::AbbreviatedKey, _) => abbreviate_key(arguments, arena),
             (Self::IsInRange(range, _), _) => Datum::Bool(range.contains(hash_arguments(arguments)?)),
             (Self::HasHash(hashes), _) => Datum::Bool(hashes.contains(&hash_arguments(arguments)?)),
-            (Self::IsInPartition(index, count), _) => {
-                Datum::Bool(compute_partition(arguments.iter().copied(), *count) == *index)
-            }
             (Self::MakeArray, _) => {
                 charge_call(arguments);
                 arena.check_row_bytes()?;
@@ -242,9 +234,7 @@ impl fmt::Display for Function {
             Self::AbbreviatedKey => "abbreviated_key",
             Self::MakeArray => "array",
             Self::IsInRange(..) => "is_in_range",
-            Self::RangeCondition => "range_condition",
             Self::HasHash(_) => "has_hash",
-            Self::IsInPartition(..) => "is_in_partition",
             Self::Cast(cast) => return write!(formatter, "cast_to_{}", cast.to.get_name()),
             Self::Builtin(builtin) => builtin.get_name(),
         })

@@ -16,17 +16,15 @@ mod mfp_evaluator;
 mod mfp_keys;
 mod nesting;
 mod overload;
-pub mod range_condition;
-mod relation;
+pub mod relation;
 mod resolve;
 mod scalar;
-mod scalar_text;
 mod table_function;
 mod time_zone;
 
 pub use aggregate::{
     Accumulator, AggregateFunction, AggregateKind, ExtremeMultiset, FloatColumn, FloatSequence, FloatStatistic,
-    OrderStatistic, RegressionStatistic, SortDirection, is_aggregate, resolve_aggregate,
+    OrderStatistic, SortDirection, is_aggregate, resolve_aggregate,
 };
 pub use builtin::{Builtin, list_signatures, quote_identifier};
 pub use cast::{Cast, CastContext, can_cast_implicitly, resolve_cast};
@@ -36,7 +34,6 @@ pub use mfp::Mfp;
 pub use mfp_evaluator::MfpEvaluator;
 pub use nesting::MAX_DECODED_DEPTH;
 pub use overload::is_preferred;
-pub use range_condition::{RangeCondition, find_side, split_comparison};
 pub use relation::*;
 pub use resolve::{Resolution, find_common_type, resolve_function, resolve_operator};
 pub use scalar::{Context, ContextValue, ScalarExpr};

@@ -89,8 +89,6 @@ impl MfpEvaluator {
             other => other.map(|_| None),
         };
         self.columns.restore(columns);
-        self.arena.free_large_values();
-        self.predicate_arena.free_large_values();
         result
     }
 
@@ -122,14 +120,8 @@ impl MfpEvaluator {
                     ),
                 )
                 .map(|()| true);
-            if is_accepted.is_err() {
-                // The buffer has reached the limit of a row, and would count as state for as long as the evaluator lives.
-                self.output = RowPacker::new();
-            }
         }
         self.columns.restore(columns);
-        self.arena.free_large_values();
-        self.predicate_arena.free_large_values();
         Ok(is_accepted?.then_some(self.output.as_row()))
     }
 
@@ -319,10 +311,7 @@ impl<'a> Cursor<'a> {
     }
 
     #[inline(always)]
-    fn decode_column<'d>(&mut self, column: usize, target: &mut Datum<'d>)
-    where
-        'a: 'd,
-    {
+    fn decode_column(&mut self, column: usize, target: &mut Datum<'a>) {
         self.seek_column(column);
         self.next_column += 1;
         self.rest.decode_into(target);

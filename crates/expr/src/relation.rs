@@ -294,38 +294,11 @@ pub enum WindowExpr {
     Position,
     /// A function whose frame has offsets that depend on parameters. See [`Self::resolve_frame`].
     VariableFrame {
-        /// Each `Rows` or `Groups` bound of its frame is to be multiplied by its factor.
+        /// Each `Rows` bound of its frame is to be multiplied by its factor.
         function: Box<WindowExpr>,
         /// For the start and the end, a `bigint` that reads no column.
         factors: [ScalarExpr; 2],
     },
-    /// `nth_value`.
-    NthValue {
-        /// Evaluated on the row at `position` of the frame, if there is one.
-        value: ScalarExpr,
-        /// An integer from 1, evaluated on the current row.
-        position: ScalarExpr,
-        /// The frame.
-        frame: WindowFrame,
-    },
-    /// A function whose frame has a [`FrameBound::Range`].
-    RangeFrame {
-        /// The function.
-        function: Box<WindowExpr>,
-        /// The values of those bounds.
-        limits: Box<RangeLimits>,
-    },
-}
-
-/// The values of the sort key at which a `RANGE` frame starts and ends.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct RangeLimits {
-    /// The only sort key of the window, in the type of `limits`.
-    pub key: ScalarExpr,
-    /// Whether larger keys come first.
-    pub is_descending: bool,
-    /// For the start and the end, a function of the current row. It is NULL where the key is.
-    pub limits: [ScalarExpr; 2],
 }
 
 /// The rows of a window partition that a function reads, both bounds included.
@@ -346,13 +319,6 @@ pub enum FrameBound {
     Peers,
     /// The row at this signed distance from the current row.
     Rows(i64),
-    /// The group of peers at this signed distance from that of the current row.
-    Groups(i64),
-    /// The first or the last row whose key is within its [`RangeLimits`].
-    Range {
-        /// Whether the limit precedes the key of the current row.
-        is_preceding: bool,
-    },
 }
 
 /// What is applied to the rows of a one-shot query before they are sent: sort, offset, limit, projection.
@@ -478,20 +444,14 @@ impl WindowExpr {
     pub fn resolve_frame(&self) -> SqlResult<Self> {
         let Self::VariableFrame { function, factors } = self else { return Ok(self.clone()) };
         let mut resolved = (**function).clone();
-        if let Self::FirstValue(_, frame)
-        | Self::LastValue(_, frame)
-        | Self::NthValue { frame, .. }
-        | Self::Aggregate(_, frame) = &mut resolved
-        {
+        if let Self::FirstValue(_, frame) | Self::LastValue(_, frame) | Self::Aggregate(_, frame) = &mut resolved {
             for (bound, factor) in [&mut frame.start, &mut frame.end].into_iter().zip(factors) {
                 match (factor.evaluate(&[], &Arena::new())?.as_int(), bound) {
                     (None, _) => return Err(SqlError::new(SqlState(*b"22004"), "frame offset must not be null")),
                     (Some(..0), _) => {
                         return Err(SqlError::new(SqlState(*b"22013"), "frame offset must not be negative"));
                     }
-                    (Some(factor), FrameBound::Rows(offset) | FrameBound::Groups(offset)) => {
-                        *offset = offset.saturating_mul(factor)
-                    }
+                    (Some(factor), FrameBound::Rows(offset)) => *offset = offset.saturating_mul(factor),
                     _ => {}
                 }
             }
@@ -499,22 +459,10 @@ impl WindowExpr {
         Ok(resolved)
     }
 
-    /// Returns the frame that the function reads.
-    pub fn get_frame(&self) -> Option<&WindowFrame> {
-        match self {
-            Self::FirstValue(_, frame)
-            | Self::LastValue(_, frame)
-            | Self::NthValue { frame, .. }
-            | Self::Aggregate(_, frame) => Some(frame),
-            _ => None,
-        }
-    }
-
     /// Returns whether the result depends on the order among peers.
     pub fn follows_peer_order(&self) -> bool {
         match self {
             Self::Rank | Self::DenseRank => false,
-            Self::RangeFrame { function, .. } => function.follows_peer_order(),
             Self::Aggregate(aggregate, frame) => {
                 aggregate.follows_input_order()
                     || [frame.start, frame.end].iter().any(|bound| matches!(bound, FrameBound::Rows(_)))
@@ -530,10 +478,6 @@ impl WindowExpr {
             Self::Shift { value, offset, default, .. } => vec![value, offset, default],
             Self::FirstValue(value, _) | Self::LastValue(value, _) => vec![value],
             Self::Aggregate(aggregate, _) => aggregate.list_scalars(),
-            Self::NthValue { value, position, .. } => vec![value, position],
-            Self::RangeFrame { function, limits } => {
-                function.list_scalars().into_iter().chain([&limits.key]).chain(&limits.limits).collect()
-            }
             Self::VariableFrame { function, factors } => function.list_scalars().into_iter().chain(factors).collect(),
         }
     }
@@ -545,10 +489,6 @@ impl WindowExpr {
             Self::Shift { value, offset, default, .. } => vec![value, offset, default],
             Self::FirstValue(value, _) | Self::LastValue(value, _) => vec![value],
             Self::Aggregate(aggregate, _) => aggregate.list_scalars_mut(),
-            Self::NthValue { value, position, .. } => vec![value, position],
-            Self::RangeFrame { function, limits } => {
-                function.list_scalars_mut().into_iter().chain([&mut limits.key]).chain(&mut limits.limits).collect()
-            }
             Self::VariableFrame { function, factors } => {
                 function.list_scalars_mut().into_iter().chain(factors).collect()
             }

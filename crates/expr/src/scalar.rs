@@ -4,6 +4,7 @@
 //! have the datum variants that its function expects.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidemark_repr::work::try_retain_constant;
@@ -353,5 +354,43 @@ fn fold_connective(operands: Vec<ScalarExpr>, absorbing: bool) -> ScalarExpr {
         _ if kept.iter().all(|operand| operand.as_literal().is_some()) => ScalarExpr::new_null(),
         _ if absorbing => ScalarExpr::Or(kept),
         _ => ScalarExpr::And(kept),
+    }
+}
+
+/// Formats the expression for `EXPLAIN`. Columns are `#index`.
+impl fmt::Display for ScalarExpr {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let join = |operands: &[Self], separator: &str| {
+            let texts: Vec<String> = operands.iter().map(Self::to_string).collect();
+            texts.join(separator)
+        };
+        match self {
+            Self::Column(index) => write!(formatter, "#{index}"),
+            Self::Literal(row) => match row.get_datum(0) {
+                Datum::Bool(value) => write!(formatter, "{value}"),
+                datum @ (Datum::Null | Datum::Int(_) | Datum::Float(_) | Datum::Numeric(_)) => {
+                    write!(formatter, "{datum}")
+                }
+                datum => write!(formatter, "'{datum}'"),
+            },
+            Self::Error(error) => write!(formatter, "error({:?})", error.message),
+            Self::Parameter(index) => write!(formatter, "${}", index + 1),
+            Self::Context(ContextValue::MzNow) => formatter.write_str("mz_now()"),
+            Self::Context(value) => write!(formatter, "{value:?}"),
+            Self::Call { function, arguments } => {
+                let name = function.to_string();
+                if arguments.len() == 2 && !name.starts_with(char::is_alphabetic) {
+                    return write!(formatter, "({})", join(arguments, &format!(" {name} ")));
+                }
+                write!(formatter, "{name}({})", join(arguments, ", "))
+            }
+            Self::If { condition, then, otherwise } => {
+                write!(formatter, "if({condition}, {then}, {otherwise})")
+            }
+            Self::TrueOnError(predicate) => write!(formatter, "true_on_error({predicate})"),
+            Self::And(operands) => write!(formatter, "({})", join(operands, " AND ")),
+            Self::Or(operands) => write!(formatter, "({})", join(operands, " OR ")),
+            Self::Coalesce(operands) => write!(formatter, "coalesce({})", join(operands, ", ")),
+        }
     }
 }

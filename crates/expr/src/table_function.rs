@@ -56,8 +56,6 @@ pub enum TableFunction {
     JsonEachText,
     /// `json_object_keys`.
     JsonObjectKeys,
-    /// One of each group of equal elements of an array. Only the optimizer uses it.
-    DistinctElements,
 }
 
 /// The overload that a call of a table function selects.
@@ -157,13 +155,6 @@ impl TableFunction {
             Self::GenerateSubscripts(first) => {
                 let length = if call.get_int(1)? == 1 { call.get_array(0)?.count_columns() } else { 0 };
                 (*first..).take(length).try_for_each(|subscript| emit(&[subscript.into()]))
-            }
-            Self::DistinctElements => {
-                let mut elements = call.get_array(0)?.unpack();
-                tidemark_repr::work::charge_sort(elements.len());
-                elements.sort();
-                elements.dedup();
-                elements.into_iter().try_for_each(|element| emit(&[element]))
             }
             Self::Unnest | Self::ExpandArray => (call.get_array(0)?.iter().zip(1..))
                 .try_for_each(|(element, index)| emit(&[element, Datum::Int(index)][..self.get_arity()])),

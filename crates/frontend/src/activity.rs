@@ -16,12 +16,9 @@ use tidemark_catalog::RoleIdentity;
 use tidemark_catalog::metadata::{Metadata, NodeStatus, PROCESS_ID_RANGE, Role};
 use tidemark_client::NodeContext;
 use tidemark_protocol::sessions::{Activity, PeerRequest, PeerResponse, SessionDescription, Signal, SignalAuthority};
-use tidemark_protocol::statement_statistics::StatementStatistics;
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, planted};
 use tidemark_runtime::timing::STATUS_TIMEOUT;
 use tidemark_runtime::{RpcPool, Service, serve_requests};
-
-use crate::statement_statistics::StatementTables;
 
 const EMPTY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -111,7 +108,6 @@ pub struct SessionRegistry {
     range_start: Option<i32>,
     peers: RpcPool<PeerRequest, PeerResponse>,
     table: Mutex<SessionTable>,
-    pub statements: StatementTables,
 }
 
 impl SessionRegistry {
@@ -121,13 +117,7 @@ impl SessionRegistry {
         let peers = RpcPool::new(&node.network, Service::Frontend);
         // After a restart, clients terminate their lost sessions by identifier. Those must not name the new ones.
         let table = SessionTable { last_offset: rand::random_range(0..PROCESS_ID_RANGE), ..SessionTable::default() };
-        let registry = Arc::new(Self {
-            node: node.clone(),
-            range_start,
-            peers,
-            table: Mutex::new(table),
-            statements: StatementTables::default(),
-        });
+        let registry = Arc::new(Self { node: node.clone(), range_start, peers, table: Mutex::new(table) });
         let served = registry.clone();
         let handler = move |request| std::future::ready(served.answer_request(request));
         let (server, control) = (serve_requests(&node.network, Service::Frontend, handler), node.control.clone());
@@ -187,16 +177,7 @@ impl SessionRegistry {
         let responses = self.ask_frontends(PeerRequest::ListSessions, |_| true).await.into_iter();
         let lists = responses.filter_map(|response| match response {
             PeerResponse::Sessions(sessions) => Some(sessions),
-            _ => None,
-        });
-        lists.flatten().collect()
-    }
-
-    /// Sends `request`, which lists or resets statements, to every frontend that answers.
-    pub async fn request_statements(&self, request: PeerRequest) -> Vec<StatementStatistics> {
-        let lists = self.ask_frontends(request, |_| true).await.into_iter().filter_map(|response| match response {
-            PeerResponse::Statements(statements) => Some(statements),
-            _ => None,
+            PeerResponse::Signaled(_) => None,
         });
         lists.flatten().collect()
     }
@@ -239,11 +220,6 @@ impl SessionRegistry {
 
     fn answer_request(&self, request: PeerRequest) -> PeerResponse {
         match request {
-            PeerRequest::ListStatements => PeerResponse::Statements(self.statements.list_statements()),
-            PeerRequest::ResetStatements => {
-                self.statements.remove_statements();
-                PeerResponse::Statements(Vec::new())
-            }
             PeerRequest::ListSessions => {
                 let handles: Vec<_> = self.table.lock().handles.values().cloned().collect();
                 PeerResponse::Sessions(handles.iter().map(|handle| self.describe_session(handle)).collect())

@@ -35,9 +35,6 @@ pub struct Config {
     /// The largest input of one COPY, and the largest protocol message. By default only messages are limited, to 256 MiB.
     #[arg(long)]
     pub max_copy_bytes: Option<usize>,
-    /// Logs every statement that takes at least this long. A session or a role can lower it with the setting of that name.
-    #[arg(long, value_parser = humantime::parse_duration)]
-    pub log_min_duration_statement: Option<std::time::Duration>,
     /// A transaction that writes more than this uses temporary files in the data directory, and commits in chunks.
     #[arg(long, default_value_t = tidemark_protocol::write::DEFAULT_WRITE_BUFFER_BYTES)]
     pub write_buffer_bytes: usize,

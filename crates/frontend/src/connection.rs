@@ -215,7 +215,7 @@ impl Connection {
         }
         let deadline = self.deadline.or_else(|| self.statement_timeout.map(|timeout| Instant::now() + timeout));
         let interrupt = Arc::new(StatementInterrupt { handle: self.registration.share_handle(), deadline });
-        let result = work::run_within_memory(|| work::run_interruptibly(interrupt, compute))?;
+        let result = work::run_interruptibly(interrupt, compute);
         if result.is_none() {
             check_termination(&self.registration, false)?;
             take_cancel_error(&self.registration)?;

@@ -7,7 +7,6 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 
 use tidemark_catalog::metadata::Metadata;
 use tidemark_catalog::{Catalog, DATABASE_NAME, DEFAULT_SCHEMA, Item, RoleIdentity};
@@ -16,15 +15,14 @@ use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::history::ArchiveStatus;
 use tidemark_protocol::operation::Subject;
 use tidemark_protocol::replica::PartitionStatus;
-use tidemark_protocol::sessions::{PeerRequest, SessionDescription, SessionState};
+use tidemark_protocol::sessions::{SessionDescription, SessionState};
 use tidemark_repr::{CollectionId, Column, Datum, NodeId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_runtime::timing::STATUS_TIMEOUT;
 use tidemark_timeline::InputFrontier;
 
 use crate::server::Frontend;
 use crate::settings::Definition;
-use crate::source_relations::{build_connection_rows, build_secret_rows, build_source_error_rows, build_source_rows};
-use crate::view_failures::find_failure_origin;
+use crate::source_relations::{build_connection_rows, build_secret_rows, build_source_rows};
 
 /// Returns the name of a collection, qualified unless it is in the default schema.
 pub fn format_collection_name(catalog: &Catalog, id: CollectionId) -> String {
@@ -78,7 +76,6 @@ pub async fn build_runtime_rows(
         "tidemark.throttles" => builder.push_throttles().await?,
         "tidemark.archives" => builder.push_archives().await?,
         "tidemark.sources" => return Ok(build_source_rows(frontend, catalog, user).await),
-        "tidemark.source_errors" => return build_source_error_rows(frontend, catalog, user).await,
         "tidemark.connections" | "tidemark.secrets"
             if !(builder.metadata.catalog.contains_role(user) && builder.metadata.catalog.is_superuser(&user.name)) => {
         }
@@ -90,10 +87,6 @@ pub async fn build_runtime_rows(
             for session in frontend.sessions.list_sessions().await {
                 builder.push_session(&session);
             }
-        }
-        "pg_catalog.pg_stat_statements" => {
-            let parts = frontend.sessions.request_statements(PeerRequest::ListStatements).await;
-            return Ok(crate::statement_statistics::build_statement_rows(parts, &builder.metadata.catalog, user));
         }
         "pg_catalog.pg_settings" => {
             for (definition, text) in settings {
@@ -303,30 +296,14 @@ impl RelationBuilder<'_> {
             let statuses = metadata.get_replicas(partition).iter().filter_map(|node| replicas.get(&(partition, *node)));
             Some(statuses.max_by_key(|status| status.upper)?.row_count as u64)
         };
-        let (views, mut details) = (views.map_err(report_silent_leader)?, HashMap::new());
-        let deadline = tokio::time::Instant::now() + STATUS_TIMEOUT;
-        for (&id, statistics) in &views {
+        for (id, statistics) in views.map_err(report_silent_leader)? {
             let (Some(item), Some(layout)) = (catalog.get_item(id), metadata.layouts.get(&id)) else { continue };
             let (may_read_rows, may_read_inputs) = (self.may_read_rows(id), self.may_read_inputs(id));
             let row_count = metadata.list_partitions(id).map(count_rows).sum::<Option<u64>>().filter(|_| may_read_rows);
-            let error = statistics.error.as_ref().filter(|_| may_read_rows).map(|error| match may_read_inputs {
-                true => error.message.as_str(),
+            let error = statistics.error.as_deref().filter(|_| may_read_rows).map(|error| match may_read_inputs {
+                true => error,
                 false => "the view fails; its error can quote a table that this role may not read",
             });
-            let mut error_detail = None;
-            if let Some(error) = statistics.error.as_ref().filter(|_| may_read_inputs) {
-                let origin = find_failure_origin(catalog, &views, item);
-                if let Entry::Vacant(entry) = details.entry(origin.id) {
-                    let description =
-                        self.frontend.failures.describe_failure(origin, error, 0, |id| self.may_read_rows(id));
-                    entry.insert(tokio::time::timeout_at(deadline, description).await.ok());
-                }
-                // The session's catalog can be older than the definitions that the check has used.
-                error_detail = details[&origin.id]
-                    .clone()
-                    .filter(|_| metadata.catalog.list_hidden_tables(&self.user.name, origin.id).is_empty());
-            }
-            let convert_seconds = |time_us: u64| may_read_inputs.then_some(Datum::Float(time_us as f64 / 1e6)).into();
             let partition_count =
                 self.may_inspect_collection(id).then(|| layout.get_current().get_range_count().into());
             let convert_statistic = |value| convert_integer(may_read_inputs.then_some(value));
@@ -336,12 +313,10 @@ impl RelationBuilder<'_> {
                 ("partitions", convert_integer(partition_count)),
                 ("row_count", convert_integer(row_count)),
                 ("state_bytes", convert_statistic(statistics.state_bytes)),
-                ("cpu_seconds", convert_seconds(statistics.cpu_us + statistics.source_cpu_us)),
-                ("source_cpu_seconds", convert_seconds(statistics.source_cpu_us)),
+                ("cpu_seconds", may_read_inputs.then_some(Datum::Float(statistics.cpu_us as f64 / 1e6)).into()),
                 ("input_changes", convert_statistic(statistics.input_change_count)),
                 ("paced_ms", convert_statistic(statistics.paced_us / 1000)),
                 ("error", convert_text(error)),
-                ("error_detail", convert_text(error_detail.as_deref())),
             ]);
         }
         Ok(())
@@ -357,9 +332,7 @@ impl RelationBuilder<'_> {
         for operation in self.describe_cluster().await?.operations {
             let (name, log) = match operation.subject {
                 Subject::Log(log) => (None, Some(log.0.into())),
-                Subject::View(id, _) | Subject::Table(id) => {
-                    (metadata.catalog.get_item(id).map(|item| &item.name), None)
-                }
+                Subject::View(view, _) => (metadata.catalog.get_item(view).map(|item| &item.name), None),
             };
             let ((kind, reason), wait) = (operation.cause.get_labels(), operation.wait);
             self.push_row(&[

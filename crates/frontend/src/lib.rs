@@ -28,13 +28,9 @@ mod settings;
 mod source_relations;
 mod statement;
 mod statement_cache;
-mod statement_statistics;
 mod subscribe;
 mod template;
-mod temporary_schemas;
 mod threads;
-mod view_failures;
-mod view_profile;
 
 pub use config::Config;
 pub use eviction::Eviction;
@@ -42,7 +38,6 @@ pub use handle::FrontendHandle;
 pub use security::tls::load_acceptor;
 pub use server::start;
 use tidemark_repr::{SqlError, SqlState};
-pub use view_failures::find_failure_origin;
 
 /// Returns the 54000 error for a `subject` that exceeds `limit_name`.
 fn build_limit_error(subject: &str, limit_name: &str, limit: usize) -> SqlError {

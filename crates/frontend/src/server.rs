@@ -10,6 +10,7 @@ use tidemark_client::{
 };
 use tidemark_dataplane::PartitionCache;
 use tidemark_query::ClusterSource;
+use tidemark_repr::PartitionId;
 use tidemark_repr::memory::{MemoryPart, MemoryPool};
 use tidemark_runtime::ThreadPriority;
 use tidemark_runtime::pool::{self, PoolConfig, Priority};
@@ -22,7 +23,6 @@ use crate::rewound_catalogs::RewoundCatalogs;
 use crate::security::Security;
 use crate::statement_cache::StatementCache;
 use crate::subscribe::{EncodingCache, PublicationTimer, StreamContext, SubscriberGroups};
-use crate::temporary_schemas::TemporarySchemas;
 use crate::threads::{Destination, OwnedRuntime, SessionThread};
 use crate::{Config, Eviction, FrontendHandle};
 
@@ -43,7 +43,6 @@ pub struct Frontend {
     pub eviction: Eviction,
     pub sessions: Arc<SessionRegistry>,
     pub statements: StatementCache,
-    pub temporary_schemas: TemporarySchemas,
     pub rewound_catalogs: RewoundCatalogs,
     pub encodings: EncodingCache,
     pub reads: ReadCoordinator,
@@ -51,7 +50,6 @@ pub struct Frontend {
     pub source: ClusterSource,
     pub streams: StreamContext,
     pub subscriber_groups: SubscriberGroups,
-    pub failures: Arc<tidemark_query::FailureFinder>,
     pub workers: IntrospectionClient,
     pub writes: WriteClient,
     pub admission: WriteAdmission,
@@ -65,7 +63,6 @@ pub struct Frontend {
 /// Starts serving SQL on the current runtime, and returns once the listener is bound.
 pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<FrontendHandle> {
     MemoryPool::get_current().set_statement_limit_bytes(MemoryPart::Statements.bound_bytes(config.max_memory_bytes));
-    config.max_result_bytes = MemoryPart::Statements.bound_bytes(config.max_result_bytes);
     tidemark_protocol::write::enable_spills(node.data_directory.clone(), config.write_buffer_bytes);
     let security = Security::load(&config, &node.control.get_metadata().catalog, node.deployment_identity)?;
     let worker_count = Handle::current().get_worker_count();
@@ -92,18 +89,12 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
         let peeks = PeekClient::with_rounds(&node, Some(reads.get_oracle().clone()));
         (reads, peeks)
     };
-    let (reported_cache, control) = (cache.clone(), node.control.clone());
-    let is_cached = move |collection| {
-        control
-            .get_metadata()
-            .catalog
-            .get_item(collection)
-            .is_some_and(|item| reported_cache.get_upper(item.get_partition(0)).is_some())
-    };
+    let reported_cache = cache.clone();
+    let is_cached = move |collection| reported_cache.get_upper(PartitionId::new(collection, 0)).is_some();
     tidemark_runtime::spawn(lookups.clone().report_demands(node.control.clone(), is_cached));
     let thread_count = config.session_threads.map_or(worker_count, usize::from);
     let threads = (0..thread_count).map(|_| SessionThread::start(&node).map(Arc::new));
-    let threads = threads.collect::<Result<Vec<_>, _>>().context("cannot start a session thread")?;
+    let threads = threads.collect::<Result<_, _>>().context("cannot start a session thread")?;
     let node_count = node.control.get_metadata().nodes.len();
     let limits = ConnectionLimits::for_process(config.max_connections, node_count)?;
     config.max_connections = limits.session_count;
@@ -116,20 +107,16 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
         writes: writes.clone(),
         admission: admission.clone(),
     });
-    let sessions = SessionRegistry::start(&node);
-    threads.iter().for_each(|thread| sessions.statements.add_table(thread.statements.clone()));
     let frontend = Arc::new(Frontend {
         foreground: Destination::new_pool(Priority::Foreground),
         background: Destination::new_pool(Priority::Background),
         security,
         eviction: Eviction::default(),
-        sessions,
+        sessions: SessionRegistry::start(&node),
         statements: StatementCache::default(),
-        temporary_schemas: TemporarySchemas::start(&node.control),
         rewound_catalogs: RewoundCatalogs::default(),
         encodings: EncodingCache::default(),
         reads,
-        failures: tidemark_query::FailureFinder::new(peeks.clone(), node.control.clone()),
         source: ClusterSource::new(peeks, cache.clone(), lookups, node.control.clone()),
         cache,
         _runtimes: [read_runtime, cache_runtime],

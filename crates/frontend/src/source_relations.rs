@@ -1,8 +1,8 @@
 //! The system relations about sources.
 
 use futures::future::join_all;
-use tidemark_catalog::{Catalog, Connection, RoleIdentity};
-use tidemark_repr::{Datum, Row, SqlResult};
+use tidemark_catalog::{Catalog, RoleIdentity};
+use tidemark_repr::{Datum, Row};
 use tidemark_runtime::timing::CALL_TIMEOUT;
 use tokio::time::timeout;
 
@@ -39,42 +39,17 @@ pub async fn build_source_rows(frontend: &Frontend, catalog: &Catalog, user: &Ro
     rows.collect()
 }
 
-/// Returns the rows of `tidemark.source_errors`: those of the error tables that `user` may read.
-pub async fn build_source_error_rows(
-    frontend: &Frontend,
-    catalog: &Catalog,
-    user: &RoleIdentity,
-) -> SqlResult<Vec<Row>> {
-    let (current_catalog, mut rows) = (frontend.node.control.get_metadata().catalog.clone(), Vec::new());
-    for source in catalog.get_sources().list_sources() {
-        let Some(table) = source.get_error_table().filter(|id| current_catalog.may_read_rows(user, *id)) else {
-            continue;
-        };
-        for (row, _) in frontend.sources.read_latest_rows(table).await?.iter().flatten() {
-            let (visible_columns, _hidden_key) = row.split_at(row.count_columns() - 1);
-            rows.push(Row::pack([Datum::Text(&source.name)].into_iter().chain(visible_columns)));
-        }
-    }
-    Ok(rows)
-}
-
 /// Returns the rows of `tidemark.connections`, which only superusers see.
 pub fn build_connection_rows(catalog: &Catalog) -> Vec<Row> {
     let rows = catalog.get_sources().list_connections().map(|(name, connection)| {
-        let (type_name, host, port, database, user) = match connection {
-            Connection::Postgres(options) => (
-                "postgres",
-                &options.host,
-                Datum::Int(options.port.into()),
-                Datum::Text(&options.database),
-                Some(&options.user),
-            ),
-            Connection::Kafka(options) => {
-                ("kafka", &options.brokers, Datum::Null, Datum::Null, options.sasl.as_ref().map(|sasl| &sasl.user))
-            }
-        };
-        let (user, secret) = (user.map(String::as_str).into(), connection.get_password_secret().into());
-        Row::pack([Datum::Text(name), Datum::Text(host), port, database, user, secret, Datum::Text(type_name)])
+        Row::pack([
+            Datum::Text(name),
+            Datum::Text(&connection.host),
+            Datum::Int(connection.port.into()),
+            Datum::Text(&connection.database),
+            Datum::Text(&connection.user),
+            connection.password_secret.as_deref().into(),
+        ])
     });
     rows.collect()
 }

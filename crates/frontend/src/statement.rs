@@ -17,7 +17,7 @@ use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult};
 use tidemark_sql::plan::{
     CopyFromPlan, CopyOptions, DdlPlan, Effect, ExplainPlan, SelectPlan, SessionCommand, SubscribePlan,
 };
-use tidemark_sql::{BindContext, BoundStatement, Fingerprint, Plan, Statement};
+use tidemark_sql::{BindContext, BoundStatement, Plan, Statement};
 
 use crate::protocol::CommandTag;
 use crate::security::hash_passwords;
@@ -69,11 +69,6 @@ impl Parsed {
         self.statement.as_session_command()
     }
 
-    /// See [`Statement::creates_temporary_relation`].
-    pub fn creates_temporary_relation(&self) -> bool {
-        self.statement.creates_temporary_relation()
-    }
-
     /// See [`Statement::extract_as_of_query`].
     pub fn extract_as_of_query(&self) -> Option<Arc<Self>> {
         Some(Self::new(Arc::new(self.statement.extract_as_of_query()?), None))
@@ -95,8 +90,7 @@ impl Parsed {
         let text = self.statement.get_text();
         let compile_statement = || {
             let bound = tidemark_sql::bind(catalog, context, &self.statement, parameter_hints)?;
-            Compiler { catalog, context, text, fingerprint: self.statement.get_fingerprint(), account: &self.account }
-                .compile_statement(bound)
+            Compiler { catalog, context, text, account: &self.account }.compile_statement(bound)
         };
         let (compiled, byte_count) = run_planning(compile_statement);
         let compiled = compiled?;
@@ -170,7 +164,6 @@ pub struct Compiled {
     pub source_inputs: SourceInputs,
     /// The text for `pg_stat_activity`.
     pub activity_text: Arc<str>,
-    pub fingerprint: Fingerprint,
     /// The catalog for which the plan was last found valid. It is compared by address, because uncommitted DDL creates
     /// catalogs whose version numbers collide.
     catalog: ArcSwapWeak<Catalog>,
@@ -189,7 +182,6 @@ impl Compiled {
             is_table_projection: false,
             source_inputs: SourceInputs::default(),
             activity_text: Arc::default(),
-            fingerprint: Fingerprint::default(),
             catalog: ArcSwapWeak::new(Weak::new()),
             context: Arc::default(),
         }
@@ -316,13 +308,9 @@ pub enum Action {
     },
     /// A subscription whose relation is optimized.
     Subscribe(SubscribePlan),
-    /// `EXPLAIN` of a dataflow, with its text.
+    /// `EXPLAIN`, with its text.
     Explain(String),
-    ExplainQuery(Select),
     ExplainTimestamp(Select),
-    /// `EXPLAIN ANALYZE`, with its query.
-    AnalyzeQuery(Arc<Parsed>),
-    AnalyzeView(CollectionId),
     /// DDL whose passwords are hashed.
     Ddl(DdlPlan),
     Session(SessionCommand),
@@ -360,7 +348,6 @@ struct Compiler<'a> {
     catalog: &'a Arc<Catalog>,
     context: &'a Arc<BindContext>,
     text: &'a str,
-    fingerprint: &'a Fingerprint,
     account: &'a Option<Arc<ScriptAccount>>,
 }
 
@@ -390,7 +377,6 @@ impl Compiler<'_> {
             read_set: bound.read_set,
             is_table_projection,
             activity_text: activity_text.into(),
-            fingerprint: self.fingerprint.clone(),
             catalog: ArcSwapWeak::new(Arc::downgrade(self.catalog)),
             context: self.context.clone(),
         }))
@@ -420,14 +406,13 @@ impl Compiler<'_> {
                 relation: tidemark_sql::optimizer::optimize_dataflow(plan.relation, catalog),
                 ..plan
             }),
-            Plan::Explain(ExplainPlan::Query(plan)) => Action::ExplainQuery(self.compile_select(plan)?),
-            Plan::Explain(ExplainPlan::Dataflow(relation)) => {
-                Action::Explain(tidemark_query::explain_plan(&relation, catalog).join("\n"))
+            Plan::Explain(ExplainPlan::Query(plan)) => {
+                Action::Explain(self.compile_select(plan)?.query.explain(catalog).join("\n"))
             }
-            Plan::Explain(ExplainPlan::AnalyzeQuery(query)) => {
-                Action::AnalyzeQuery(Parsed::new(query, self.account.clone()))
-            }
-            Plan::Explain(ExplainPlan::AnalyzeView(view)) => Action::AnalyzeView(view),
+            Plan::Explain(ExplainPlan::Dataflow(relation)) => Action::Explain(
+                tidemark_query::explain_plan(&tidemark_sql::optimizer::optimize_dataflow(relation, catalog), catalog)
+                    .join("\n"),
+            ),
             Plan::Explain(ExplainPlan::Timestamp(plan)) => Action::ExplainTimestamp(self.compile_select(plan)?),
             Plan::Ddl(plan) => {
                 plan.operations.iter().try_for_each(|operation| check_maintainable(operation, catalog))?;

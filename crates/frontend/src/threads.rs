@@ -70,7 +70,6 @@ pub struct SessionThread {
     /// Serves reads that the cache answers. They have no peeks to send with the frontend's rounds, and a reply on
     /// this thread saves them a wake-up (`journal/decisions/noisy-host.md`).
     pub oracle: OracleClient,
-    pub statements: Arc<parking_lot::Mutex<crate::statement_statistics::StatementTable>>,
 }
 
 impl SessionThread {
@@ -85,12 +84,7 @@ impl SessionThread {
             let _context = runtime.handle.enter();
             OracleClient::start(&node.network, node.control.get_coordinator_addresses())
         };
-        Ok(Self {
-            statements: Arc::default(),
-            destination: Destination::new_runtime(&runtime.handle),
-            _runtime: runtime,
-            oracle,
-        })
+        Ok(Self { destination: Destination::new_runtime(&runtime.handle), _runtime: runtime, oracle })
     }
 }
 

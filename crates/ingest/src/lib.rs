@@ -16,14 +16,10 @@ mod checkpoint;
 mod closed_replicas;
 mod frontiers;
 mod load;
-mod loadable_writes;
 mod memory_grants;
 mod protocol;
 mod relative_changes;
 mod replica;
-mod residency;
-mod table_copier;
-mod table_files;
 mod tables;
 mod worker;
 
@@ -35,13 +31,10 @@ use tidemark_runtime::pool::{self, PoolConfig};
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "ingest")]
 pub struct Config {
-    /// A log is checkpointed once this many bytes, and at least the size of its last checkpoint without the table files,
+    /// A log is checkpointed once this many bytes, and at least the size of its last checkpoint,
     /// have been written to it.
     #[arg(long, env = "TIDEMARK_CHECKPOINT_BYTES", default_value_t = 64 << 20)]
     pub checkpoint_bytes: u64,
-    /// Table rows beyond this many bytes leave memory even if it is not short, which leaves it to the page cache.
-    #[arg(long)]
-    pub table_memory_bytes: Option<usize>,
     /// Writers wait while this many bytes of a log are appended but not yet applied.
     #[arg(long, env = "TIDEMARK_MAX_UNCUT_BYTES", default_value_t = 8 << 20)]
     pub max_uncut_bytes: usize,
@@ -65,6 +58,5 @@ pub struct Config {
 /// Runs an ingest worker. It returns only on an error that a restart or an operator must resolve.
 pub async fn run(context: NodeContext, config: Config) -> anyhow::Result<()> {
     pool::start(PoolConfig { foreground_priority: config.log_thread_priority, ..PoolConfig::default() });
-    tidemark_protocol::write::enable_spills(context.data_directory.clone(), config.max_uncut_bytes);
     worker::run_worker(context, config).await
 }

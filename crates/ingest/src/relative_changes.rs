@@ -1,24 +1,37 @@
-//! The changes of sources and of expiry whose effect depends on the stored rows. Every replica resolves them when it applies a cut, so a source never
+//! The changes of sources whose effect depends on the stored rows. Every replica resolves them when it applies a cut, so a source never
 //! has to read its tables.
 //!
 //! # Invariant
 //!
 //! The `n` copies of a row in a table without a key have the numbers `0..n`.
 
-use tidemark_protocol::write::{ADD_COPY, CLEAR, DELETE, DELETE_IF_EQUAL, MOVE, PartitionWrites, REMOVE_COPY, UPSERT};
+use tidemark_protocol::write::{ADD_COPY, CLEAR, DELETE, MOVE, PartitionWrites, REMOVE_COPY, UPSERT};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Datum, Diff, Key, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef};
-use tidemark_store::Partition;
+use tidemark_repr::{Datum, Diff, Key, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, Timestamp};
+use tidemark_store::{Change, Partition};
+
+/// The rows that a `CLEAR` deletes at once.
+const CLEARED_ROW_COUNT: usize = 8192;
 
 /// Returns the key that an entry of the given `kind` deletes, and the row that it names.
 pub fn split_change(entry: &RowRef, kind: Diff, key_length: usize) -> (Option<&RowRef>, Option<&RowRef>) {
     match kind {
         DELETE => (Some(entry), None),
-        DELETE_IF_EQUAL => (Some(entry.split_at(key_length).0), None),
         CLEAR => (None, None),
         MOVE => Some(entry.split_at(key_length)).unzip(),
         _ => (None, Some(entry)),
+    }
+}
+
+/// Deletes all rows of `store`.
+pub fn clear_rows(store: &Partition, timestamp: Timestamp) {
+    let mut cursor = Some(0);
+    while let Some(start) = cursor {
+        let keys;
+        (keys, cursor) = store.list_latest_keys(start, CLEARED_ROW_COUNT);
+        charge_rows(keys.len());
+        store.apply_upserts(timestamp, keys.iter().map(Change::Delete));
     }
 }
 
@@ -42,14 +55,6 @@ impl Overlay<'_> {
     fn delete_key(&mut self, key: &RowRef) {
         self.rows.insert(Key::pack(key), None);
         self.changes.push(key, DELETE);
-    }
-
-    /// Returns whether the row with `key` meets the `condition` of a [`DELETE_IF_EQUAL`].
-    fn test_condition(&self, key: &RowRef, condition: &RowRef) -> bool {
-        let [expected, column, padding] = std::array::from_fn(|index| condition.get_datum(index));
-        let column = column.as_int().expect("the entry names a column") as usize;
-        self.get_row(&Key::pack(key))
-            .is_some_and(|row| Key::pack([row.iter().nth(column).unwrap_or(padding)]) == Key::pack([expected]))
     }
 
     /// Counts the copies of the row with `hash` by an exponential search.
@@ -81,13 +86,7 @@ pub fn resolve_changes(store: &Partition, writes: &PartitionWrites) -> RowBatch 
         charge_rows(1);
         let (deleted_key, row) = split_change(entry, kind, writes.key_columns.len());
         let Some(row) = row else {
-            let (key, condition) = entry.split_at(writes.key_columns.len());
-            if kind == DELETE
-                || overlay.test_condition(key, condition)
-                || tidemark_repr::planted::is_active("expiry-ignores-renewal")
-            {
-                overlay.delete_key(key);
-            }
+            overlay.delete_key(entry);
             continue;
         };
         if let ADD_COPY | REMOVE_COPY = kind {

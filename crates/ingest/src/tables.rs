@@ -9,16 +9,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_consensus::Error as ConsensusError;
 use tidemark_protocol::write::{DELETE, PartitionReads, PartitionWrites, UPSERT};
 use tidemark_repr::hash::HashSet;
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowBatchBuilder, RowRef, Timestamp, UpdateBatch};
 use tidemark_store::{Change, Partition, Selection};
 
-use crate::loadable_writes::LoadableWrites;
 use crate::protocol::TableReader;
-use crate::relative_changes::resolve_changes;
+use crate::relative_changes::{clear_rows, resolve_changes};
 
 /// When the changelog no longer reaches a transaction's read timestamp, a partition with at most
 /// this many rows is compared with its held snapshot. A larger one needs an index for every filter.
@@ -30,15 +28,11 @@ const CHANGELOG_BYTES_PER_KEY: usize = 64;
 
 /// The changes that are applied between two charges, a few quotas of work.
 const SLICE_CHANGE_COUNT: usize = 8192;
-/// Fewer spilled changes are loaded at once if they have this size.
-const SLICE_BYTES: usize = 8 << 20;
 /// Applying a change costs about this many operators, because it misses the cache.
 const CHANGE_COST_FACTOR: usize = 4;
-/// A deletion of rows of this total size moves them to the history. A smaller one copies them, which is faster.
-pub const MIN_BULK_DELETION_BYTES: usize = 64 << 10;
 
 /// The writes of one cut, by partition and in serial order.
-pub type CutWrites = BTreeMap<PartitionId, Vec<LoadableWrites>>;
+pub type CutWrites = BTreeMap<PartitionId, Vec<PartitionWrites>>;
 
 /// One table partition.
 #[derive(Clone)]
@@ -92,14 +86,6 @@ impl Table {
     }
 }
 
-fn count_changes(writes: &[PartitionWrites]) -> usize {
-    writes.iter().map(|writes| writes.changes.len()).sum()
-}
-
-fn convert_failure(cause: Option<&str>) -> Result<(), ConsensusError> {
-    cause.map_or(Ok(()), |cause| Err(std::io::Error::new(std::io::ErrorKind::InvalidData, cause).into()))
-}
-
 fn select_keys(columns: &[usize], mut keys: Vec<Key>) -> Selection {
     keys.sort_unstable();
     keys.dedup();
@@ -127,8 +113,6 @@ pub struct Tables {
     /// A partition of the bulk write that started while none was detached. Others may start only until that one ends, so
     /// overlapping bulk writes cannot prevent checkpoints forever.
     first_detached: Option<PartitionId>,
-    /// Why spilled writes could not be read.
-    spill_failure: Option<String>,
 }
 
 /// Writes of one cut that another thread applies, while later cuts advance the other partitions.
@@ -144,8 +128,17 @@ pub struct AppliedBulkWrite(Tables);
 impl BulkWrite {
     /// Applies the writes. They become readable after [`Tables::attach_partitions`], when the upper next advances.
     pub fn apply_writes(mut self) -> AppliedBulkWrite {
-        for (partition, writes) in self.writes {
-            self.tables.load_and_apply_writes(partition, self.timestamp, writes);
+        for (partition, mut writes) in self.writes {
+            // The chunks of a stage are freed as the table grows.
+            while !writes.is_empty() {
+                let mut change_count = 0;
+                let last_index = writes.iter().position(|writes| {
+                    change_count += writes.changes.len();
+                    change_count >= SLICE_CHANGE_COUNT
+                });
+                let next_writes = Vec::from_iter(writes.drain(..=last_index.unwrap_or(writes.len() - 1)));
+                self.tables.apply_writes(partition, self.timestamp, &next_writes);
+            }
         }
         AppliedBulkWrite(self.tables)
     }
@@ -170,28 +163,7 @@ impl Tables {
     /// Returns the memory of `row_count` average rows of `partition`, and at most that of all its rows.
     pub fn estimate_row_bytes(&self, partition: PartitionId, row_count: usize) -> usize {
         let stats = self.tables.get(&partition).map(|table| table.store.get_stats());
-        stats.map_or(0, |stats| stats.get_total_bytes() / stats.row_count.max(1) * row_count.min(stats.row_count))
-    }
-
-    /// Estimates the memory that the cold rows of `partition` would take.
-    pub fn get_cold_bytes(&self, partition: PartitionId) -> usize {
-        self.tables.get(&partition).map_or(0, |table| table.store.get_stats().cold_bytes)
-    }
-
-    /// Fails if cold rows or spilled writes could not be read. Writes may then be missing, so the upper must not advance.
-    pub fn check_files(&self) -> Result<(), ConsensusError> {
-        if let Some(cause) = &self.spill_failure {
-            // Unlike `InvalidData`, this kind is a disk error, after which the replica replays its intact log.
-            return Err(std::io::Error::new(std::io::ErrorKind::UnexpectedEof, cause.as_str()).into());
-        }
-        convert_failure(self.tables.values().find_map(|table| table.store.get_failure()))
-    }
-
-    /// Like [`Self::check_files`], but it also fails if a merge or a transfer has found a file of cold rows to be corrupt.
-    pub fn check_cold_files(&self) -> Result<(), ConsensusError> {
-        let mut cold_tables = self.tables.values().filter(|table| table.store.get_stats().cold_row_count > 0);
-        self.check_files()
-            .and(convert_failure(cold_tables.find_map(|table| table.store.find_corrupt_file()).as_deref()))
+        stats.map_or(0, |stats| stats.live_bytes / stats.row_count.max(1) * row_count.min(stats.row_count))
     }
 
     /// Adds a partition that was loaded from a checkpoint.
@@ -227,7 +199,6 @@ impl Tables {
 
     /// Ends the detachment, and applies the deferred writes.
     pub fn attach_partitions(&mut self, AppliedBulkWrite(applied): AppliedBulkWrite) {
-        self.spill_failure = self.spill_failure.take().or(applied.spill_failure);
         for (partition, applied_table) in applied.tables {
             let deferred_writes = self.deferred_writes.remove(&partition).expect("the partition is detached");
             // It may have been dropped meanwhile.
@@ -242,24 +213,7 @@ impl Tables {
         self.deferred_writes.values().flatten().flat_map(|(_, writes)| writes)
     }
 
-    /// Applies all `writes` that the cut at `timestamp` has for `partition`, in order. It loads and frees a slice at a time.
-    pub fn load_and_apply_writes(&mut self, partition: PartitionId, timestamp: Timestamp, writes: Vec<LoadableWrites>) {
-        let (mut slice, mut change_count, mut byte_size) = (Vec::new(), 0, 0);
-        for writes in writes {
-            (change_count, byte_size) = (change_count + writes.get_change_count(), byte_size + writes.get_byte_size());
-            match writes.load_writes() {
-                Ok(writes) => slice.push(writes),
-                Err(error) => return self.spill_failure = Some(error.message.clone()),
-            }
-            if change_count >= SLICE_CHANGE_COUNT || byte_size >= SLICE_BYTES {
-                self.apply_writes(partition, timestamp, &std::mem::take(&mut slice));
-                (change_count, byte_size) = (0, 0);
-            }
-        }
-        self.apply_writes(partition, timestamp, &slice);
-    }
-
-    /// Applies the next `writes` of the cut at `timestamp` to `partition`.
+    /// Applies all `writes` that the cut at `timestamp` has for `partition`, in order.
     pub fn apply_writes(&mut self, partition: PartitionId, timestamp: Timestamp, writes: &[PartitionWrites]) {
         let Some(first) = writes.first() else {
             return;
@@ -267,37 +221,7 @@ impl Tables {
         if let Some(deferred_writes) = self.deferred_writes.get_mut(&partition) {
             return deferred_writes.push((timestamp, writes.to_vec()));
         }
-        let row_bytes = std::cell::LazyCell::new(|| self.estimate_row_bytes(partition, 1));
-        let is_bulk_deletion = |run: &[PartitionWrites]| {
-            run[0].is_deletion() && *row_bytes * count_changes(run) >= MIN_BULK_DELETION_BYTES
-        };
-        let runs = Vec::from_iter(
-            writes
-                .chunk_by(|left, right| left.is_deletion() == right.is_deletion())
-                .map(|run| (run, is_bulk_deletion(run))),
-        );
-        if !runs.iter().any(|(_, is_bulk_deletion)| *is_bulk_deletion) {
-            return self.apply_changes(timestamp, writes);
-        }
-        for (run, is_bulk_deletion) in runs {
-            if !is_bulk_deletion {
-                self.apply_changes(timestamp, run);
-                continue;
-            }
-            let table = self.ensure_table(partition, &first.key_columns);
-            let mut keys = run.iter().flat_map(|writes| &writes.changes).map(|(row, _)| Key::pack(row)).peekable();
-            while keys.peek().is_some() {
-                let slice = Vec::from_iter(keys.by_ref().take(SLICE_CHANGE_COUNT));
-                charge_rows(CHANGE_COST_FACTOR * slice.len());
-                table.store.delete_in_bulk(timestamp, &slice);
-            }
-            table.last_write = timestamp;
-        }
-    }
-
-    /// Applies `writes`, which are not empty and belong to one partition.
-    fn apply_changes(&mut self, timestamp: Timestamp, writes: &[PartitionWrites]) {
-        let table = self.ensure_table(writes[0].partition, &writes[0].key_columns);
+        let table = self.ensure_table(partition, &first.key_columns);
         let mut min_column_count = usize::MAX;
         for (row, diff) in writes.iter().flat_map(|writes| &writes.changes).filter(|(_, diff)| *diff != DELETE) {
             if diff != UPSERT {
@@ -321,7 +245,7 @@ impl Tables {
             _ if has_short_rows || !kept_columns.is_empty() => Some(Change::Merge(row, kept_columns)),
             _ => Some(Change::Upsert(row)),
         });
-        let change_count = count_changes(writes);
+        let change_count: usize = writes.iter().map(|writes| writes.changes.len()).sum();
         for applied_count in (0..change_count).step_by(SLICE_CHANGE_COUNT) {
             charge_rows(CHANGE_COST_FACTOR * SLICE_CHANGE_COUNT.min(change_count - applied_count));
             table.store.apply_upserts(timestamp, changes.by_ref().take(SLICE_CHANGE_COUNT));
@@ -333,7 +257,7 @@ impl Tables {
         let table = self.ensure_table(writes.partition, &writes.key_columns);
         if writes.may_change_any_row() {
             table.last_write = timestamp;
-            return table.store.delete_all_rows(timestamp);
+            return clear_rows(&table.store, timestamp);
         }
         let changes = resolve_changes(&table.store, writes);
         self.apply_writes(

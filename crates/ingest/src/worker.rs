@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::RwLock;
 use tidemark_catalog::Item;
@@ -15,7 +14,6 @@ use tidemark_protocol::control::{LogStatus, Report};
 use tidemark_protocol::write::{LogAdminRequest, LogReplicaStatus, MAX_SUBMISSION_BYTES, WriteRequest, WriteResponse};
 use tidemark_repr::memory::MemoryPart;
 use tidemark_repr::{LogId, LogPosition, PartitionId, Timestamp};
-use tidemark_runtime::pool::{self, Priority, TaskControl};
 use tidemark_runtime::{Service, serve_requests};
 use tidemark_timeline::CutHistory;
 use tokio::sync::{Semaphore, mpsc};
@@ -26,15 +24,12 @@ use crate::closed_replicas::follow_closed_replicas;
 use crate::frontiers::FrontierReporter;
 use crate::load::report_loads;
 use crate::memory_grants::MemoryGrants;
-use crate::replica::{MergeSlots, ReplicaHandle, is_memory_failure};
-use crate::residency::{RowResidency, maintain_residency};
+use crate::replica::{ReplicaHandle, is_memory_failure};
 
 /// The pause before a log is opened again after an error of its disk. Each attempt logs an error.
 const OPEN_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
 /// The same after a replica has not fitted the memory. Each attempt delays the writes of the other logs.
 const MEMORY_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(15);
-/// A log appends nothing with less free space.
-const MIN_FREE_DISK_BYTES: u64 = 8 << 20;
 
 /// What the replicas of one worker share.
 pub struct WorkerContext {
@@ -50,10 +45,6 @@ pub struct WorkerContext {
     pub(crate) memory_grants: Arc<MemoryGrants>,
     /// One permit for each byte of the writes that may wait for memory.
     pub delayed_write_bytes: Arc<Semaphore>,
-    /// Which table rows are in memory.
-    pub residency: RowResidency,
-    /// Bounds the merges of table files.
-    pub merge_slots: MergeSlots,
     /// Receives the errors that stop the worker.
     pub failures: mpsc::Sender<anyhow::Error>,
     /// Receives the errors that stop only one replica, which sends at most one.
@@ -70,8 +61,6 @@ struct Worker {
     storage_errors: RwLock<BTreeMap<LogId, String>>,
     /// Why the directories of unassigned logs cannot be deleted. It shows a failed disk after its replicas have moved.
     removal_errors: RwLock<BTreeMap<LogId, String>>,
-    /// The last [`Report::DiskFailure`].
-    has_disk_failed: AtomicBool,
     /// The logs that existed once this process had registered. No earlier process of the node has had any other.
     preexisting_logs: BTreeSet<LogId>,
     /// The logs whose replica has failed in this process.
@@ -109,8 +98,6 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         control,
         host,
         frontiers,
-        residency: RowResidency::default(),
-        merge_slots: MergeSlots::default(),
         failures,
         storage_failures,
     });
@@ -122,7 +109,6 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         replicas: RwLock::default(),
         storage_errors: RwLock::default(),
         removal_errors: RwLock::default(),
-        has_disk_failed: AtomicBool::new(false),
         preexisting_logs,
         restarted_logs: RwLock::default(),
         retry_times: RwLock::default(),
@@ -134,9 +120,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         () = serve_requests(&node.network, Service::Admin, handle_admin_request) => Ok(()),
         () = context.frontiers.follow_publications() => Ok(()),
         () = context.memory_grants.exchange_grants(&node.network) => Ok(()),
-        () = pool::spawn_task(TaskControl::new(Priority::Foreground), maintain_residency(context.clone())) => Ok(()),
         () = report_loads(&context) => Ok(()),
-        () = crate::table_copier::run_assigned_moves(&node) => Ok(()),
         () = follow_closed_replicas(context.host.get_history_client()) => Ok(()),
         result = worker.follow_metadata(storage_failure_receiver) => result,
         superseded = worker.raft.wait_until_superseded() => Err(superseded.into()),
@@ -147,14 +131,9 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
 /// Lists the table partitions of `log` with their definitions.
 pub fn list_tables(metadata: &Metadata, log: LogId) -> impl Iterator<Item = (PartitionId, &Item)> {
     let tables = metadata.catalog.list_items().filter(|item| item.as_table().is_some());
-    tables.flat_map(move |item| {
-        let generations = metadata.catalog.list_stored_generations(item);
-        let partitions = generations.filter_map(move |generation| {
-            generation.list_partitions(item.id).nth(log.get_slot().checked_sub(generation.first_slot)? as usize)
-        });
-        partitions
-            .filter(move |partition| metadata.get_log(*partition) == Some(log))
-            .map(|partition| (partition, item.as_ref()))
+    tables.filter_map(move |item| {
+        let mut partitions = metadata.list_partitions(item.id);
+        Some((partitions.find(|&partition| metadata.get_log(partition) == Some(log))?, item.as_ref()))
     })
 }
 
@@ -213,7 +192,6 @@ impl Worker {
                 tokio::select! {
                     result = updates.changed() => break result?,
                     () = tokio::time::sleep(OPEN_RETRY_INTERVAL), if has_errors => break,
-                    () = tokio::time::sleep(OPEN_RETRY_INTERVAL), if !has_errors => self.report_disk_state(),
                     Some((log, error)) = storage_failures.recv() => self.close_failed_replica(log, &error).await,
                 }
             }
@@ -268,40 +246,21 @@ impl Worker {
         let starts: Vec<_> = missing.map(|(&log, descriptor)| self.start_replica(log, descriptor)).collect();
         let results = futures::future::join_all(starts).await;
         let mut removal_errors = BTreeMap::new();
-        for log in unassigned.into_keys().copied().chain(self.list_removed_logs(metadata).await) {
+        for &log in unassigned.into_keys() {
             if let Err(error) = self.remove_replica(log).await {
                 tracing::warn!(%log, %error, "cannot delete the files of a removed log replica");
                 removal_errors.insert(log, format!("cannot delete the directory of this unassigned log: {error}"));
             }
         }
-        *self.removal_errors.write() = removal_errors;
-        self.report_disk_state();
+        self.set_removal_errors(removal_errors);
         results.into_iter().collect()
     }
 
-    /// Lists the removed logs that still have a replica, an error or a directory here.
-    async fn list_removed_logs(&self, metadata: &Metadata) -> BTreeSet<LogId> {
-        let directory = self.log_directory.clone();
-        let listing = tidemark_runtime::task::spawn_blocking(|| tidemark_runtime::fs::list_directory(directory)).await;
-        // After an error, the next metadata version repeats the listing.
-        let paths = listing.into_iter().flatten().flatten();
-        let mut logs =
-            BTreeSet::from_iter(paths.filter_map(|path| path.file_name()?.to_str()?.parse().ok().map(LogId)));
-        logs.extend(self.replicas.read().keys());
-        logs.extend(self.storage_errors.read().keys().chain(self.removal_errors.read().keys()));
-        let is_reused = tidemark_repr::planted::is_active("reused-log-identifier");
-        logs.retain(|log| metadata.catalog.is_log_removed(*log) || is_reused && !metadata.logs.contains_key(log));
-        self.restarted_logs.write().retain(|log| !logs.contains(log));
-        logs
-    }
-
-    /// Tells the coordinator whether a new replica would fail on this disk, which no running one may show.
-    fn report_disk_state(&self) {
-        let free_bytes = self.log_directory.parent().and_then(tidemark_runtime::fs::measure_free_bytes);
-        let has_failed = !self.removal_errors.read().is_empty()
-            || free_bytes.is_some_and(|free_bytes| free_bytes < MIN_FREE_DISK_BYTES);
-        if self.has_disk_failed.swap(has_failed, Ordering::Relaxed) != has_failed {
-            self.context.control.send_report(Report::DiskFailure(has_failed));
+    fn set_removal_errors(&self, errors: BTreeMap<LogId, String>) {
+        let has_failed = !errors.is_empty();
+        let had_failed = !std::mem::replace(&mut *self.removal_errors.write(), errors).is_empty();
+        if has_failed != had_failed {
+            self.context.control.send_report(Report::RemovalFailure(has_failed));
         }
     }
 

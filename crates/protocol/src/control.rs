@@ -158,8 +158,8 @@ pub enum Report {
     },
     /// The logs whose archives and held changes an ingest worker has, as far as their other members have them.
     CompleteHistories(Vec<LogId>),
-    /// Whether an ingest worker's disk is full, or cannot delete the directory of an unassigned log.
-    DiskFailure(bool),
+    /// Whether an ingest worker fails to delete the directory of a log that it is no member of.
+    RemovalFailure(bool),
     /// What the node can use of its host, and what it uses.
     Capacity(NodeCapacity),
     /// The sizes of a worker's partitions.
@@ -257,6 +257,8 @@ pub enum ControlRequest {
     },
     /// Records that an ingest worker refuses the leader's history. It alone is answered in any epoch.
     ReportLostCut {
+        /// Identifies the request among its retries.
+        request_id: RequestId,
         /// The worker's name.
         name: String,
         /// The timestamp of the cut.
@@ -300,8 +302,6 @@ pub enum ControlRequest {
         /// The new version.
         version: u32,
     },
-    /// Plans the stages that these operations will need, for at most a second. It changes nothing.
-    PlanStages(Vec<CatalogOp>),
 }
 
 /// The answer to a [`ControlRequest`].
@@ -330,8 +330,6 @@ pub enum ControlResponse {
     Probed(Result<String, String>),
     /// The limits of the requesting node.
     WriteLimits(WriteLimits),
-    /// Whether a further [`ControlRequest::PlanStages`] would plan nothing more.
-    StagesPlanned(bool),
 }
 
 /// The leader's view of a deployment.

@@ -21,7 +21,5 @@ pub mod paging;
 pub mod peek;
 pub mod replica;
 pub mod sessions;
-pub mod statement_statistics;
 pub mod stream;
-pub mod view_state;
 pub mod write;

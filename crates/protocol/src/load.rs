@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidemark_expr::RouteId;
-use tidemark_repr::{PartitionId, SqlError, Stage};
+use tidemark_repr::{PartitionId, Stage};
 
 use crate::replica::PartitionStatus;
 
@@ -37,14 +37,12 @@ pub struct ViewStatistics {
     pub state_bytes: u64,
     /// The CPU time of hydration and maintenance.
     pub cpu_us: u64,
-    /// The CPU time of the filters and expressions that the workers of the inputs evaluate.
-    pub source_cpu_us: u64,
     /// The input updates after the snapshot.
     pub input_change_count: u64,
     /// The duration of the steps whose timestamps were not published yet.
     pub paced_us: u64,
-    /// The error with which reads fail.
-    pub error: Option<SqlError>,
+    /// The message with which reads fail.
+    pub error: Option<String>,
 }
 
 /// The cores and the memory that the process of a node can use.
@@ -87,20 +85,4 @@ pub fn collect_sizes<'a>(
         change_bytes_per_second: status.change_bytes_per_second as u64,
     };
     statuses.into_iter().filter(is_reported).map(|status| (status.partition, get_size(status))).collect()
-}
-
-/// How long a worker times the operators of a view for one profile.
-pub const PROFILE_DURATION: Duration = Duration::from_secs(1);
-/// After this, a worker omits the partitions that have not been measured.
-pub const PROFILE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The measurements of one replica of a partition.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PartitionProfile {
-    /// The partition.
-    pub partition: PartitionId,
-    /// The time over which the CPU times were measured.
-    pub duration: Duration,
-    /// The sources, and then the operators in topological order.
-    pub operators: Vec<tidemark_repr::profile::OperatorProfile>,
 }

@@ -91,17 +91,4 @@ pub struct NodeHealth {
     pub unready_reason: Option<String>,
     /// The bucket counts of each latency histogram, by name.
     pub histograms: BTreeMap<String, Vec<u64>>,
-    /// The recent samples of a frontend, oldest first.
-    pub trends: Vec<TrendSample>,
-}
-
-/// What a frontend has measured in one interval.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct TrendSample {
-    /// The end of the interval, in Unix milliseconds.
-    pub end_ms: u64,
-    /// The greatest lag of a collection.
-    pub lag_ms: u64,
-    /// The cumulative bucket counts of its reads, its commits and its waits for a throttled table.
-    pub bucket_counts: [Vec<u64>; 3],
 }

@@ -11,8 +11,6 @@ pub enum Subject {
     Log(LogId),
     /// A view, and the identifier of one of its generations.
     View(CollectionId, u32),
-    /// A table that moves to other logs.
-    Table(CollectionId),
 }
 
 /// Why an operation is needed. Operations with an earlier cause start first.
@@ -42,10 +40,6 @@ pub enum Cause {
     LowCost,
     /// Workers have too different shares of the views.
     UnevenLoad,
-    /// A busy table shares its log with other busy ones.
-    HotTable,
-    /// A view starts or stops to read a shared stage.
-    SharedStage,
 }
 
 impl Cause {
@@ -63,9 +57,7 @@ impl Cause {
             Self::MemoryShortage => ("move", "memory shortage"),
             Self::HighCost => ("split", "high cost"),
             Self::LowCost => ("merge", "low cost"),
-            Self::SharedStage => ("replan", "shared stage"),
             Self::UnevenLoad => ("move", "uneven load"),
-            Self::HotTable => ("move", "hot table"),
         }
     }
 }
@@ -91,10 +83,6 @@ pub enum WaitReason {
     Measurement,
     /// The stages of the view are being planned.
     Plan,
-    /// The last move of the table was cancelled.
-    Retry,
-    /// The table has too many generations whose history is held.
-    History,
 }
 
 impl WaitReason {
@@ -110,8 +98,6 @@ impl WaitReason {
             Self::OtherOperation => "other operation",
             Self::Measurement => "measurement",
             Self::Plan => "plan",
-            Self::Retry => "retry",
-            Self::History => "history",
         }
     }
 }

@@ -99,8 +99,6 @@ pub enum Reduction {
         /// The aggregates.
         aggregates: Vec<AggregateExpr>,
     },
-    /// The first stored row for which the plan's `mfp` raises an error with this message. Other errors are ignored.
-    FailingRow(String),
 }
 
 /// Some peeks of a call. On the wire it is a sequence of `(index in the call, peek)`.

@@ -93,10 +93,6 @@ pub enum PeerRequest {
         /// What entitles the sender.
         authority: SignalAuthority,
     },
-    /// Returns its part of `pg_stat_statements`.
-    ListStatements,
-    /// Removes that part. The response has no statements.
-    ResetStatements,
 }
 
 /// The answer to a [`PeerRequest`].
@@ -106,6 +102,4 @@ pub enum PeerResponse {
     Sessions(Vec<SessionDescription>),
     /// Whether the session was signaled.
     Signaled(SqlResult<bool>),
-    /// The statements.
-    Statements(Vec<crate::statement_statistics::StatementStatistics>),
 }

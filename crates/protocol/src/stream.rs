@@ -169,13 +169,6 @@ pub enum StreamResponse {
         /// Its frontier.
         upper: Timestamp,
     },
-    /// Reports work for the statistics of a view. Streams with equal transformations each get the whole cost.
-    Cost {
-        /// The stream, among those of the connection.
-        id: u64,
-        /// The CPU time of its transformation since the last report.
-        cpu_us: u64,
-    },
 }
 
 /// What a consumer sends on a connection of `Service::SnapshotAdmission`, in this order. Closing it ends the admission.

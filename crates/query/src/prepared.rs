@@ -11,9 +11,8 @@ use tidemark_sql::optimizer::{Analyzer, COLLECTION_ROW_COUNT, optimize, prune_co
 
 use crate::clock_plan::ClockPlan;
 use crate::executor::{LoweringMode, PrefixJoin, Program, StreamPlan, is_produced_in_order, lower_query};
-use crate::explain::{explain_fetches, explain_query};
+use crate::explain::{explain_fetches, explain_finishing, explain_plan};
 use crate::hidden_rows::{HiddenRows, RowSource};
-use crate::measured_plan::MeasuredPlan;
 
 /// An optimized and lowered query. It is valid while the collections that it reads and their indexes do not change.
 #[derive(Debug)]
@@ -40,8 +39,6 @@ pub struct PreparedQuery {
     pub(crate) gated_plan: Option<Arc<FallbackPlan>>,
     /// The plan to execute if this one has joined too short a prefix.
     pub(crate) next_attempt: Option<Arc<FallbackPlan>>,
-    /// Once it has a query, that supplies the programs.
-    pub(crate) measured_plan: Option<Box<MeasuredPlan>>,
 }
 
 /// Another plan for the same rows, which is lowered on first use.
@@ -100,18 +97,9 @@ impl PreparedQuery {
         let gated_plan = gate_subqueries(&relation).map(|plan| {
             Arc::new(FallbackPlan { is_optimized: false, ..FallbackPlan::new(plan, &finishing, &hidden_rows, None) })
         });
-        let mut measured_plan = MeasuredPlan::new(&relation, &finishing, user).filter(|_| hidden_rows.is_empty());
         let query = Self::from_optimized(optimize(relation, catalog), finishing, hidden_rows, catalog)?;
         let stream_plan = query.plan_stream(catalog)?.map(Arc::new);
-        let query = query.add_prefix_attempts(catalog)?;
-        let starts_with_lookup =
-            || query.program.list_fetches().any(|(round, fetch)| round == 0 && fetch.access.is_keyed());
-        measured_plan.take_if(|_| stream_plan.is_some() || query.next_attempt.is_some() || starts_with_lookup());
-        Ok(Self { clock_plan, gated_plan, stream_plan, measured_plan, ..query })
-    }
-
-    fn get_measured_query(&self) -> Option<&Self> {
-        self.measured_plan.as_ref()?.query.get()
+        Ok(Self { clock_plan, gated_plan, stream_plan, ..query.add_prefix_attempts(catalog)? })
     }
 
     fn plan_stream(&self, catalog: &Catalog) -> SqlResult<Option<StreamPlan>> {
@@ -135,7 +123,7 @@ impl PreparedQuery {
         let Some(join) = PrefixJoin::new(&self.plan, &self.finishing) else { return Ok(self) };
         let row_count = Analyzer::new(catalog).estimate_rows(&self.plan);
         let is_keyed = self.program.list_fetches().all(|(_, fetch)| fetch.access.is_keyed());
-        if !join.is_recursive() && (row_count <= 1.0 || (is_keyed && (join.is_reordered || !join.is_ordered()))) {
+        if !join.is_recursive() && (row_count <= 1.0 || (is_keyed && join.is_reordered)) {
             return Ok(self);
         }
         let mut plans = join.build_attempts();
@@ -184,7 +172,6 @@ impl PreparedQuery {
             clock_plan: None,
             gated_plan: None,
             next_attempt: None,
-            measured_plan: None,
             row_sources: hidden_rows.list_row_sources(&plan, catalog),
             hidden_rows,
             plan,
@@ -215,18 +202,13 @@ impl PreparedQuery {
 
     /// Returns the lines of `EXPLAIN`: the optimized plan, then the peeks of each round trip.
     pub fn explain(&self, catalog: &Catalog) -> Vec<String> {
-        if let Some(query) = self.get_measured_query() {
-            return query.explain(catalog);
-        }
-        let mut lines = explain_query(&self.plan, &self.finishing, catalog);
+        let mut lines = Vec::from_iter(explain_finishing(&self.finishing));
+        lines.extend(explain_plan(&self.plan, catalog));
         lines.extend(explain_fetches(&self.program));
         lines
     }
 
     pub(crate) fn get_program(&self, has_own_writes: bool, catalog: &Catalog) -> SqlResult<&Arc<Program>> {
-        if let Some(query) = self.get_measured_query() {
-            return query.get_program(has_own_writes, catalog);
-        }
         if !has_own_writes {
             return Ok(&self.program);
         }

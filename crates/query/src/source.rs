@@ -40,60 +40,19 @@ impl StatementContext<'_> {
     }
 }
 
-/// One round of reads of one collection. Only an analysis sets the fields after `duration`.
-#[derive(Clone, Debug)]
-pub struct ReadMeasurement {
-    /// The table or materialized view.
-    pub collection: tidemark_repr::CollectionId,
-    /// The time until its last answer.
-    pub duration: std::time::Duration,
-    /// The distinct rows of the answers.
-    pub row_count: usize,
-    /// Their size.
-    pub byte_count: usize,
-    /// Whether the frontend's cache had all answers.
-    pub is_cached: bool,
-}
-
-/// What a statement has waited for.
+/// What an abandoned read was waiting for, for the message of error 57014.
 #[derive(Debug, Default)]
-pub struct WaitReport {
-    /// What an abandoned read was waiting for, for the message of error 57014.
-    description: Mutex<Option<String>>,
-    pub(crate) measurements: Mutex<Vec<ReadMeasurement>>,
-    pub(crate) is_analyzing: bool,
-}
+pub struct WaitReport(Mutex<Option<String>>);
 
 impl WaitReport {
-    /// Creates a report of the delayed reads, or with `is_analyzing` of all reads.
-    pub fn new(is_analyzing: bool) -> Self {
-        Self { is_analyzing, ..Self::default() }
-    }
-
-    /// Returns and clears the reads that have ended.
-    pub fn take_measurements(&self) -> Vec<ReadMeasurement> {
-        std::mem::take(&mut self.measurements.lock())
-    }
-
-    /// Records that the reads of `collections` were delayed, and that the last has taken `duration`.
-    pub(crate) fn record_delay(
-        &self,
-        collections: impl IntoIterator<Item = tidemark_repr::CollectionId>,
-        duration: std::time::Duration,
-    ) {
-        let describe_read =
-            |collection| ReadMeasurement { collection, duration, row_count: 0, byte_count: 0, is_cached: false };
-        self.measurements.lock().extend(collections.into_iter().filter(|_| !self.is_analyzing).map(describe_read));
-    }
-
     /// Returns and clears a description such as `materialized view public.load, which lags by 5012 ms on
     /// compute-0-1`. Call it after dropping the statement's future.
     pub fn take_description(&self) -> Option<String> {
-        self.description.lock().take()
+        self.0.lock().take()
     }
 
     pub(crate) fn set_description(&self, description: String) {
-        *self.description.lock() = Some(description);
+        *self.0.lock() = Some(description);
     }
 }
 

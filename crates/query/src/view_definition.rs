@@ -83,11 +83,10 @@ pub(crate) fn apply_peek_plan(peek: &Peek, rows: RowBatch) -> SqlResult<RowBatch
     let Some(plan) = &peek.plan else { return Ok(rows) };
     let mut evaluator = MfpEvaluator::new(plan.mfp.clone());
     // The rows are not in the order of a range, so they cannot be cut off.
-    let reduction = match &plan.reduction {
+    let mut reducer = Reducer::new(match &plan.reduction {
         Reduction::Limit(_) => Reduction::None,
         other => other.clone(),
-    };
-    let mut reducer = Reducer::new(reduction, plan.mfp.get_output_arity(), peek.max_bytes);
+    });
     for (row, diff) in &rows {
         charge_rows(1);
         if let Some(row) = evaluator.evaluate(row)? {

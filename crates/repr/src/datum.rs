@@ -6,7 +6,6 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use crate::limits::{MAX_EVALUATION_BYTES, check_size};
-use crate::work::{LARGE_VALUE_BYTES, claim_value_bytes, release_value_claim};
 use crate::{Interval, Numeric, RowPacker, RowRef, SqlResult, jsonb, key};
 
 /// One SQL value, borrowed from a row or an [`Arena`].
@@ -221,36 +220,17 @@ pub struct Arena {
     row_bytes: Cell<usize>,
 }
 
-impl Drop for Arena {
-    #[inline]
-    fn drop(&mut self) {
-        if self.chunks.allocated_bytes() > LARGE_VALUE_BYTES {
-            self.chunks = bumpalo::Bump::new();
-            release_value_claim();
-        }
-    }
-}
-
 impl Arena {
     /// Creates an empty arena.
     pub fn new() -> Self {
         Self::default()
     }
 
-    /// Frees all values and keeps the largest chunk for reuse, unless the row's values were large.
+    /// Frees all values and keeps the largest chunk for reuse.
     #[inline]
     pub fn reset(&mut self) {
-        self.free_large_values();
         self.chunks.reset();
         self.start_row();
-    }
-
-    /// Frees all values if those of the current row are large, so that an idle evaluator does not keep their memory.
-    #[inline]
-    pub fn free_large_values(&mut self) {
-        if self.row_bytes.get() > LARGE_VALUE_BYTES {
-            *self = Self::default();
-        }
     }
 
     /// Starts the evaluation of another row, and keeps the values of earlier ones. The caller bounds their total.
@@ -264,15 +244,10 @@ impl Arena {
         self.row_bytes.get()
     }
 
-    /// Fails with 54000 if the values of the current row exceed [`MAX_EVALUATION_BYTES`]. Many small values wait for
-    /// memory as one large value does.
+    /// Fails with 54000 if the values of the current row exceed [`MAX_EVALUATION_BYTES`].
     #[inline]
     pub fn check_row_bytes(&self) -> SqlResult<()> {
-        if self.row_bytes.get() > LARGE_VALUE_BYTES {
-            check_size("one row's total of computed values", self.row_bytes.get(), MAX_EVALUATION_BYTES)?;
-            claim_value_bytes(LARGE_VALUE_BYTES);
-        }
-        Ok(())
+        check_size("one row's total of computed values", self.row_bytes.get(), MAX_EVALUATION_BYTES)
     }
 
     /// Returns the number of bytes that the arena holds.

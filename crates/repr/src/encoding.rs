@@ -319,25 +319,6 @@ pub(crate) fn read_decimal(input: &mut &[u8], scale: u8) -> Option<i64> {
     Some(read_signed_prefix(rest, length))
 }
 
-/// Consumes the first datum if it is a date.
-#[inline(always)]
-pub(crate) fn read_date(input: &mut &[u8]) -> Option<i64> {
-    read_fixed(input, DATE).map(|payload| i32::from_le_bytes(payload).into())
-}
-
-/// Consumes the first datum if it is a timestamp, with or without a time zone as `has_zone` says.
-#[inline(always)]
-pub(crate) fn read_timestamp(input: &mut &[u8], has_zone: bool) -> Option<i64> {
-    read_fixed(input, if has_zone { TIMESTAMP_TZ } else { TIMESTAMP }).map(i64::from_le_bytes)
-}
-
-#[inline(always)]
-fn read_fixed<const N: usize>(input: &mut &[u8], tag: u8) -> Option<[u8; N]> {
-    let (payload, rest) = input.strip_prefix(&[tag])?.split_first_chunk()?;
-    *input = rest;
-    Some(*payload)
-}
-
 /// Returns whether `tag` is that of text without padding.
 #[inline(always)]
 pub(crate) fn is_text_tag(tag: u8) -> bool {
@@ -381,7 +362,7 @@ pub(crate) fn read_datum<'a>(input: &mut &'a [u8]) -> Option<Datum<'a>> {
 /// Like [`read_datum`], but stores the fields of the frequent types directly in `target`. A datum that is built elsewhere
 /// and then copied makes the copy wait until those fields have reached the cache.
 #[inline(always)]
-pub(crate) fn read_datum_into<'a: 'd, 'd>(input: &mut &'a [u8], target: &mut Datum<'d>) -> Option<()> {
+pub(crate) fn read_datum_into<'a>(input: &mut &'a [u8], target: &mut Datum<'a>) -> Option<()> {
     let (tag, payload) = split_datum(input)?;
     match tag {
         SMALL_INT.. => *target = Datum::Int(i64::from(tag - SMALL_INT)),

@@ -103,7 +103,6 @@ define_states! {
     CANNOT_CONNECT_NOW = b"57P03",
     SNAPSHOT_TOO_OLD = b"72000",
     INTERNAL_ERROR = b"XX000",
-    DATA_CORRUPTED = b"XX001",
 }
 
 impl fmt::Display for SqlState {

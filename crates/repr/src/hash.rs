@@ -45,9 +45,3 @@ impl BuildHasher for RandomState {
         self.0.build_hasher()
     }
 }
-
-/// Returns 32 bits of `hash`. Without the further multiplication, some seeds crowd consecutive integers into few buckets.
-#[inline(always)]
-pub fn shorten_hash(hash: u64) -> u32 {
-    (hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
-}

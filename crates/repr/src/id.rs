@@ -35,21 +35,6 @@ define_id!(
     LogId
 );
 
-impl LogId {
-    /// The difference between the identifiers of two successive logs of one slot.
-    const SLOT_COUNT: u32 = 1000;
-
-    /// Returns the last three digits, which determine the table partitions of the log. One log at a time has each slot.
-    pub fn get_slot(self) -> u32 {
-        self.0 % Self::SLOT_COUNT
-    }
-
-    /// Returns the next log of the same slot, unless its identifiers are used up.
-    pub fn get_successor(self) -> Option<Self> {
-        self.0.checked_add(Self::SLOT_COUNT).map(Self)
-    }
-}
-
 /// The identity of a Raft log entry. Two replicas that hold the same position hold the same prefix.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogPosition {

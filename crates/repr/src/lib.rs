@@ -23,7 +23,6 @@ mod partition;
 pub mod planted;
 mod prefetch;
 pub mod prefetchable_table;
-pub mod profile;
 pub mod record;
 mod row;
 mod scalar_type;

@@ -2,7 +2,6 @@
 //!
 //! Each check of a size or a depth depends on one row alone, so the retraction of a row fails as its insertion did, and cancels that error.
 
-use crate::work::{LARGE_VALUE_BYTES, claim_value_bytes};
 use crate::{Datum, Diff, RowRef, SqlError, SqlResult, SqlState};
 
 /// The greatest size of a value that a function builds.
@@ -33,14 +32,10 @@ fn report_excessive_size(subject: &str, byte_count: usize, limit_bytes: usize) -
     SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
 }
 
-/// Checks the size of a value that a function builds, and waits for the memory of a large one.
+/// Checks the size of a value that a function builds.
 #[inline]
 pub fn check_value_size(byte_count: usize) -> SqlResult<()> {
-    if byte_count > LARGE_VALUE_BYTES {
-        check_size("value", byte_count, MAX_VALUE_BYTES)?;
-        claim_value_bytes(byte_count);
-    }
-    Ok(())
+    check_size("value", byte_count, MAX_VALUE_BYTES)
 }
 
 /// The size of the values that become a key or the arguments of aggregates. They can all borrow from one large value.
@@ -95,15 +90,10 @@ fn exceeds_depth(elements: &RowRef, max_depth: usize) -> bool {
 pub const MAX_ROW_COUNT: u64 = 1 << 56;
 
 /// The sum of the diffs that one consumer has received. While it is bounded, so is the multiplicity of each row.
-#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct RowCount(Diff);
 
 impl RowCount {
-    /// Returns the sum of the diffs.
-    pub fn get_total(&self) -> Diff {
-        self.0
-    }
-
     /// Adds `diff`, or fails with 54000. That error belongs to no row, so it must end the whole evaluation.
     #[inline]
     pub fn add_diff(&mut self, diff: Diff) -> SqlResult<()> {

@@ -14,7 +14,7 @@ pub struct PartitionId {
     /// The collection.
     pub collection: CollectionId,
     /// Tells apart the ways in which the collection has been split. Generation 0 is the one that the catalog
-    /// describes, in which a view has one partition. Later ones of a table come from [`Self::build_table_generation`].
+    /// describes, in which a view has one partition.
     pub generation: u32,
     /// Which rows of the collection's plan the partition holds.
     pub stage: Stage,
@@ -33,36 +33,7 @@ pub enum Stage {
     Copy(HashRange),
 }
 
-/// Marks the generations of a table after its first.
-const TABLE_GENERATION_FLAG: u32 = 1 << 31;
-/// The width of the index of a table's partition.
-const INDEX_BITS: u32 = 6;
-const INDEX_MASK: u32 = (1 << INDEX_BITS) - 1;
-
 impl PartitionId {
-    /// Returns the generation of a table that follows `previous` and has `partition_count` partitions, unless the numbers
-    /// are used up. This is an on-disk format: a flag, a sequence number, the count less one, and zeros in place of an index.
-    pub fn build_table_generation(previous: u32, partition_count: u32) -> Option<u32> {
-        assert!((1..=INDEX_MASK + 1).contains(&partition_count));
-        let sequence = (previous | TABLE_GENERATION_FLAG | ((1 << (2 * INDEX_BITS)) - 1)).checked_add(1)?;
-        Some(sequence | (partition_count - 1) << INDEX_BITS)
-    }
-
-    /// Returns the number of partitions in its generation, if that is a table's and not its first.
-    pub fn find_table_partition_count(self) -> Option<u32> {
-        (self.generation >= TABLE_GENERATION_FLAG).then_some((self.generation >> INDEX_BITS & INDEX_MASK) + 1)
-    }
-
-    /// Returns the number that names the partition within its collection in files. It omits the generation of a view.
-    pub fn get_stored_index(self) -> u32 {
-        self.find_table_partition_count().map_or(0, |_| self.generation) | self.index
-    }
-
-    /// Reverses [`Self::get_stored_index`].
-    pub fn from_stored_index(collection: CollectionId, stored_index: u32) -> Self {
-        Self { generation: stored_index & !INDEX_MASK, ..Self::new(collection, stored_index & INDEX_MASK) }
-    }
-
     /// Returns the partition at `index` of generation 0. That of a view stands for the whole view.
     pub const fn new(collection: CollectionId, index: u32) -> Self {
         Self { collection, generation: 0, stage: Stage::Output, index }
@@ -73,11 +44,8 @@ impl PartitionId {
         Self { collection, generation, stage: Stage::Copy(range), index: 0 }
     }
 
-    /// Returns the partition under which readers know the rows of this one.
+    /// Returns the partition of generation 0 under which readers know the rows of this one.
     pub fn get_logical_id(self) -> Self {
-        if self.find_table_partition_count().is_some() {
-            return self;
-        }
         Self::new(self.collection, if self.generation == 0 { self.index } else { 0 })
     }
 
@@ -151,21 +119,6 @@ impl HashRange {
 mod tests {
     use super::*;
     use crate::{Datum, Key, compute_partition};
-
-    #[test]
-    fn a_table_partition_keeps_its_generation_and_count_in_files() {
-        let mut generation = 0;
-        for count in [64, 1, 7, 7] {
-            let previous = generation;
-            generation = PartitionId::build_table_generation(previous, count).unwrap();
-            let partition = PartitionId { generation, ..PartitionId::new(CollectionId(3), count - 1) };
-            assert!(generation > previous);
-            assert_eq!(partition.find_table_partition_count(), Some(count));
-            assert_eq!(PartitionId::from_stored_index(CollectionId(3), partition.get_stored_index()), partition);
-        }
-        assert_eq!(generation, 0x8000_4180);
-        assert_eq!(PartitionId::build_table_generation(0xffff_f000, 1), None);
-    }
 
     #[test]
     fn consecutive_keys_spread_evenly() {

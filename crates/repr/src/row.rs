@@ -12,8 +12,7 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{
-    EncodedNumber, is_text_tag, read_date, read_datum, read_datum_into, read_decimal, read_integer, read_timestamp,
-    split_datum, write_datum,
+    EncodedNumber, is_text_tag, read_datum, read_datum_into, read_decimal, read_integer, split_datum, write_datum,
 };
 use crate::limits::{MAX_ROW_BYTES, check_size};
 use crate::short_bytes::{append_bytes, are_bytes_equal};
@@ -151,18 +150,6 @@ impl<'a> Datums<'a> {
         read_decimal(&mut self.0, scale)
     }
 
-    /// Consumes the next column only if it is a [`Datum::Date`].
-    #[inline(always)]
-    pub fn next_date(&mut self) -> Option<i64> {
-        read_date(&mut self.0)
-    }
-
-    /// Consumes the next column only if it is a [`Datum::TimestampTz`], or without `has_zone` a [`Datum::Timestamp`].
-    #[inline(always)]
-    pub fn next_timestamp(&mut self, has_zone: bool) -> Option<i64> {
-        read_timestamp(&mut self.0, has_zone)
-    }
-
     /// Returns whether the next column is a [`Datum::Text`]. Two such values are equal only if their bytes are.
     #[inline(always)]
     pub fn is_next_text(&self) -> bool {
@@ -182,10 +169,7 @@ impl<'a> Datums<'a> {
     /// Decodes the next column into `target`, which stays unchanged at the end of the row. In a loop this is faster than
     /// assigning the result of `next`.
     #[inline(always)]
-    pub fn decode_into<'d>(&mut self, target: &mut Datum<'d>)
-    where
-        'a: 'd,
-    {
+    pub fn decode_into(&mut self, target: &mut Datum<'a>) {
         read_datum_into(&mut self.0, target);
     }
 

@@ -23,16 +23,10 @@
 //! assert_eq!(try_within_quota(100 * ROW_WORK, || sum_rows(u64::MAX)), None);
 //! ```
 
-mod large_values;
-
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
-
-pub use large_values::{LARGE_VALUE_BYTES, run_within_memory};
-pub(crate) use large_values::{claim_value_bytes, release_value_claim};
 
 /// An amount of computation. One unit is roughly a nanosecond of one core.
 pub type Work = u64;
@@ -68,9 +62,6 @@ pub trait Supervisor {
     /// Lets other computations use the core while `wait` blocks the thread.
     fn run_blocking(&self, wait: &mut dyn FnMut());
 
-    /// Lets other computations use the core for `duration`.
-    fn sleep(&self, duration: Duration);
-
     /// Returns whether the computation has the higher of the two priorities.
     fn is_foreground(&self) -> bool;
 }
@@ -87,7 +78,6 @@ enum Stop {
     QuotaExceeded,
     Interrupted,
     Cancelled,
-    OutOfMemory,
 }
 
 #[derive(Clone)]
@@ -127,9 +117,6 @@ impl Meter {
 struct Observers {
     supervisor: Option<Rc<dyn Supervisor>>,
     interrupt: Option<Arc<dyn Interrupt>>,
-    value_claim: Option<Rc<large_values::ActiveClaim>>,
-    /// Whether the computation is inside [`run_within_memory`].
-    is_refusable: bool,
 }
 
 thread_local! {
@@ -210,7 +197,7 @@ fn end_quota() {
     if is_final.get() {
         resume_unwind(Box::new(Stop::QuotaExceeded));
     }
-    let Observers { supervisor, interrupt, .. } = OBSERVERS.with_borrow(Observers::clone);
+    let Observers { supervisor, interrupt } = OBSERVERS.with_borrow(Observers::clone);
     let may_continue =
         supervisor.is_none_or(|supervisor| suspend_metering(|| supervisor.wait_for_quota(used_work.get())));
     METER.with(|meter| meter.limit.set(meter.compute_limit(QUOTA)));
@@ -307,8 +294,6 @@ pub fn is_foreground() -> bool {
 /// meanwhile, so it may hold no lock.
 pub fn run_blocking<T>(wait: impl FnOnce() -> T) -> T {
     let Some(supervisor) = OBSERVERS.with_borrow(|observers| observers.supervisor.clone()) else { return wait() };
-    // The awaited computations may need memory for their values.
-    release_value_claim();
     let (mut wait, mut result) = (Some(wait), None);
     suspend_metering(|| supervisor.run_blocking(&mut || result = wait.take().map(|wait| wait())));
     result.expect("a supervisor calls `wait` exactly once")
@@ -344,8 +329,6 @@ mod tests {
         fn run_blocking(&self, wait: &mut dyn FnMut()) {
             wait();
         }
-
-        fn sleep(&self, _: Duration) {}
 
         fn is_foreground(&self) -> bool {
             true

@@ -30,7 +30,6 @@ pub mod fs;
 #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
 pub mod huge_pages;
 mod identity;
-mod local_socket;
 pub mod memory_limit;
 pub mod memory_sampler;
 pub mod net;

@@ -15,6 +15,7 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use clap::Parser;
+use futures::{StreamExt, TryStreamExt, stream};
 use tidemark_checker::harness::planted::PlantedBug;
 
 /// Runs simulated clusters. The exit status is 1 if a promise is broken.
@@ -71,13 +72,20 @@ fn run_single_seed(SeedOptions { seed, planted_bug, inactive, json }: SeedOption
     Ok(outcome.violations.is_empty())
 }
 
+async fn detect_bugs(bugs: Vec<PlantedBug>, parallel_count: usize) -> anyhow::Result<bool> {
+    let bugs = if bugs.is_empty() { planted::list_bugs().collect() } else { bugs };
+    let runs = stream::iter(bugs).map(planted::detect_bug).buffer_unordered(parallel_count);
+    Ok(!runs.try_collect::<Vec<bool>>().await?.contains(&false))
+}
+
 fn main() -> anyhow::Result<ExitCode> {
     let Options { command, parallel } = Options::parse();
+    let parallel_count = parallel.map_or_else(tidemark_runtime::thread::get_core_count, NonZeroUsize::get);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let has_passed = match command {
         Command::Seed(options) => run_single_seed(options)?,
-        Command::Suite(options) => runtime.block_on(suite::run_suite(options, parallel))?,
-        Command::Planted { bugs } => runtime.block_on(planted::detect_bugs(bugs, parallel))?,
+        Command::Suite(options) => runtime.block_on(suite::run_suite(options, parallel_count))?,
+        Command::Planted { bugs } => runtime.block_on(detect_bugs(bugs, parallel_count))?,
     };
     Ok(if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

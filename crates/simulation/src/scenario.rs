@@ -31,9 +31,7 @@ const FLAG_CHOICES: &[(&str, &str, &[&str])] = &[
     ("coordinator", "node-timeout", &["700ms"]),
     ("coordinator", "log-replacement-timeout", &["2s", "1min"]),
     ("coordinator", "hold-lease", &["2s"]),
-    ("coordinator", "hot-table-bytes-per-second", &["1", "200"]),
     ("ingest", "checkpoint-bytes", &["512", "1000000000"]),
-    ("ingest", "table-memory-bytes", &["0", "50000", "1000000000"]),
     ("ingest", "max-uncut-bytes", &["256", "4096"]),
     ("ingest", "max-parked-peeks", &["16"]),
     ("ingest", "stream-chunk-bytes", &["16", "256", "4096"]),
@@ -67,7 +65,7 @@ fn build_stalls((probability, max_ms): (f64, u64)) -> Stalls {
 fn needs_disk_space(fault: &Fault, seed: u64) -> bool {
     use FaultKind::*;
     match fault.kind {
-        Replacement | WitnessReplacement | ZoneLoss | LogRemoval | RollingUpgrade | Restore | Fork => true,
+        Replacement | WitnessReplacement | ZoneLoss | RollingUpgrade | Restore | Fork => true,
         // An ingest worker is ready only with its archives. Even seeds check the rest of its readiness.
         CorruptLog | CorruptCheckpoint | DuplicateProcess | DuplicateOfPausedProcess | ForeignDirectory => {
             fault.target == Target::Ingest && !seed.is_multiple_of(2)
@@ -118,15 +116,6 @@ impl Scenario {
         let mut scenario = Self::for_schedule(seed, bug.build_schedule());
         if crate::planted::STAGING_BUGS.iter().any(|other| other.name == bug.name) {
             scenario.node_flags.push(("frontend", "--write-buffer-bytes=32".into()));
-        }
-        if crate::planted::TABLE_FILE_BUGS.iter().any(|other| other.name == bug.name) {
-            scenario
-                .node_flags
-                .extend(["--table-memory-bytes=0", "--checkpoint-bytes=512"].map(|flag| ("ingest", flag.into())));
-        }
-        // That fault takes 15 s, and checks its own table.
-        if bug.faults.iter().any(|(kind, _)| *kind == FaultKind::LogRemoval) {
-            scenario.workload.pause_factor = 200;
         }
         scenario
     }

@@ -1,11 +1,10 @@
 //! Runs many seeds, each in a process of its own.
 
 use std::collections::BTreeMap;
-use std::num::{NonZeroU64, NonZeroUsize};
+use std::num::NonZeroU64;
 use std::time::Duration;
 
-use futures::TryStreamExt;
-use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::process::Command;
 
 use crate::faults::list_fault_types;
@@ -48,21 +47,6 @@ pub async fn run_child(arguments: &str) -> anyhow::Result<Outcome> {
     Ok(outcome)
 }
 
-/// Starts `jobs` in order, `parallel_count` at a time or else one per core, and returns their outputs in any order.
-/// The cores are counted again after each job, because `.ci/run` extends the CPU affinity when its other steps end.
-pub async fn run_jobs<T>(
-    mut jobs: impl Iterator<Item: Future<Output = anyhow::Result<T>>>,
-    parallel_count: Option<NonZeroUsize>,
-) -> anyhow::Result<Vec<T>> {
-    let (mut running, mut outputs) = (FuturesUnordered::new(), Vec::new());
-    loop {
-        let max_count = parallel_count.map_or_else(tidemark_runtime::thread::get_core_count, NonZeroUsize::get);
-        running.extend(jobs.by_ref().take(max_count.saturating_sub(running.len())));
-        let Some(output) = running.try_next().await? else { return Ok(outputs) };
-        outputs.push(output);
-    }
-}
-
 async fn check_seed(seed: u64, should_repeat: bool) -> anyhow::Result<Outcome> {
     let arguments = format!("seed {seed}");
     let mut outcome = run_child(&arguments).await?;
@@ -78,10 +62,10 @@ async fn check_seed(seed: u64, should_repeat: bool) -> anyhow::Result<Outcome> {
 }
 
 /// Runs `parallel_count` seeds at a time, prints the failures and the counts, and returns whether all have passed.
-pub async fn run_suite(options: SuiteOptions, parallel_count: Option<NonZeroUsize>) -> anyhow::Result<bool> {
-    let seeds = options.first_seed..options.first_seed + options.seed_count;
+pub async fn run_suite(options: SuiteOptions, parallel_count: usize) -> anyhow::Result<bool> {
+    let seeds = stream::iter(options.first_seed..options.first_seed + options.seed_count);
     let runs = seeds.map(|seed| check_seed(seed, seed.is_multiple_of(options.repeat_interval.get())));
-    let outcomes = run_jobs(runs, parallel_count).await?;
+    let outcomes: Vec<Outcome> = runs.buffer_unordered(parallel_count).try_collect().await?;
 
     let mut totals: BTreeMap<_, _> = list_fault_types().iter().map(|(kind, _)| (format!("{kind:?}"), (0, 0))).collect();
     for (name, count) in outcomes.iter().flat_map(|outcome| &outcome.counts) {

@@ -20,10 +20,8 @@ pub struct Batch {
     pub offset: String,
     /// The upstream's clock at `offset`, as the value of a `timestamptz`.
     pub upstream_time_us: i64,
-    /// The connector's new description of the upstream. It declares that all tables of the source have their snapshot, unless `is_partial`.
+    /// The connector's new description of the upstream. It declares that all tables of the source have their snapshot.
     pub state: Option<String>,
-    /// Whether the first snapshot continues after this batch.
-    pub is_partial: bool,
     /// Changes to the definitions of the tables. They require `state`.
     pub operations: Vec<CatalogOp>,
 }

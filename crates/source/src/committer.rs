@@ -61,16 +61,11 @@ impl<'a> Committer<'a> {
     }
 
     async fn commit_batch(&mut self, batch: Batch) -> SqlResult<()> {
-        let Batch { changes, offset, upstream_time_us, state, is_partial, operations } = batch;
+        let Batch { changes, offset, upstream_time_us, state, operations } = batch;
         let (mut request, Source { name, version, .. }) = (changes.into_request(), self.source);
         let operations = tidemark_sql::append_view_changes(&self.clients.control.get_metadata().catalog, operations)?;
-        let update = state.map(|state| SourceOp::RecordState {
-            name: name.clone(),
-            version: *version,
-            state,
-            operations,
-            is_partial,
-        });
+        let update =
+            state.map(|state| SourceOp::RecordState { name: name.clone(), version: *version, state, operations });
         request.dependencies.operations.extend(update.map(CatalogOp::from));
         let mut row_counts = BTreeMap::<CollectionId, u64>::new();
         for (partition, change_count) in request.list_change_counts() {

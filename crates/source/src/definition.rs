@@ -7,7 +7,7 @@ use tidemark_catalog::{
 };
 use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
 
-use crate::{Progress, counter, kafka, postgres};
+use crate::{Progress, counter, postgres};
 
 /// The columns of a table of a source.
 #[derive(Clone)]
@@ -36,7 +36,7 @@ pub async fn expand_operations(operations: &[CatalogOp], catalog: &Catalog) -> S
             }
             SourceOp::Refresh { token, .. } => *token = rand::random(),
             SourceOp::AddTables { request, tables, .. } => {
-                let offered = Box::pin(list_offered_tables(request, catalog)).await?;
+                let offered = Box::pin(list_offered_tables(&request.upstream, catalog)).await?;
                 *tables = select_tables(request, &offered)?;
                 for (upstream_name, name) in tables {
                     let TableLayout { columns, key_columns } = offered[upstream_name].clone()?;
@@ -50,18 +50,11 @@ pub async fn expand_operations(operations: &[CatalogOp], catalog: &Catalog) -> S
     Ok(expanded)
 }
 
-async fn list_offered_tables(request: &TableRequest, catalog: &Catalog) -> SqlResult<OfferedTables> {
-    match &request.upstream {
+async fn list_offered_tables(upstream: &Upstream, catalog: &Catalog) -> SqlResult<OfferedTables> {
+    match upstream {
         Upstream::Postgres { connection, publication } => {
-            Ok(postgres::list_tables(&catalog.get_sources().resolve_postgres_connection(connection)?, publication)
-                .await?)
+            Ok(postgres::list_tables(&catalog.get_sources().resolve_connection(connection)?, publication).await?)
         }
-        Upstream::Kafka { connection, topic, .. } => {
-            let credentials = catalog.get_sources().resolve_kafka_connection(connection)?;
-            kafka::ClientCache::default().fetch_status(credentials, topic.clone()).await?;
-            Ok(kafka::list_tables(request))
-        }
-        Upstream::KeyValue => Ok(kafka::list_tables(request)),
         Upstream::Counter => {
             let name = QualifiedName { schema: DEFAULT_SCHEMA.into(), item: counter::TABLE_NAME.into() };
             Ok([(name, Ok(counter::build_layout()))].into())

@@ -1,13 +1,6 @@
 //! The two ways in which a source fails.
 
-use std::fmt::Display;
-
 use tidemark_repr::{SqlError, SqlState};
-
-pub fn build_connection_error(cause: impl Display) -> SqlError {
-    // Class 08 would tell a driver that its own connection is broken.
-    SqlError::new(SqlState(*b"HV00N"), format!("the connection to the upstream has failed: {cause:#}"))
-}
 
 /// Why a source cannot continue.
 #[derive(Debug)]

@@ -2,8 +2,6 @@
 //!
 //! A connector turns the upstream into [batches](batch::Batch) of whole transactions, each with the offset at which it ends. The
 //! [committer] stores rows and offset together, and knows nothing else about the upstream.
-//!
-//! The frontends' other background writer is here too: the [expiry] of rows with a `TTL`.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -13,8 +11,6 @@ mod committer;
 mod counter;
 mod definition;
 mod error;
-mod expiry;
-mod kafka;
 mod postgres;
 mod progress;
 mod supervisor;

@@ -3,24 +3,8 @@
 
 use tidemark_client::PeekClient;
 use tidemark_protocol::peek::Peek;
-use tidemark_repr::{
-    CollectionId, Column, Datum, PartitionId, Row, RowBatch, RowRef, ScalarType, SqlResult, Timestamp,
-};
+use tidemark_repr::{CollectionId, Column, Datum, PartitionId, Row, RowRef, ScalarType, SqlResult, Timestamp};
 use tidemark_store::Selection;
-
-const MAX_READ_BYTES: usize = 64 << 20;
-
-/// Reads a whole `table` of a source at `timestamp`, which the caller holds.
-pub(crate) async fn read_rows(
-    peeks: &PeekClient,
-    table: CollectionId,
-    timestamp: Timestamp,
-) -> SqlResult<Vec<RowBatch>> {
-    let partition = PartitionId::new(table, 0);
-    let peek =
-        Peek { partition, unchanged_since: None, selection: Selection::All, plan: None, max_bytes: MAX_READ_BYTES };
-    peeks.peek_all(timestamp, vec![peek]).wait().await
-}
 
 /// The row of a progress table.
 #[derive(Clone, Debug, Default)]
@@ -71,7 +55,9 @@ impl Progress {
 
     /// Reads `table` at `timestamp`, which the caller holds.
     pub(crate) async fn read_table(peeks: &PeekClient, table: CollectionId, timestamp: Timestamp) -> SqlResult<Self> {
-        let batches = read_rows(peeks, table, timestamp).await?;
+        let partition = PartitionId::new(table, 0);
+        let peek = Peek { partition, unchanged_since: None, selection: Selection::All, plan: None, max_bytes: 1 << 20 };
+        let batches = peeks.peek_all(timestamp, vec![peek]).wait().await?;
         Ok(batches.iter().flatten().next().map(|(row, _)| Self::unpack_row(row)).unwrap_or_default())
     }
 }

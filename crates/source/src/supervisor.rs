@@ -6,9 +6,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
-use tidemark_catalog::{Catalog, Connection, Credentials, Envelope, Source, SourceOp, Upstream};
+use tidemark_catalog::{Catalog, Credentials, Source, SourceOp, Upstream};
 use tidemark_client::{ControlClient, PeekClient, ReadCoordinator, WriteAdmission, WriteClient};
-use tidemark_repr::{CollectionId, NodeId, RowBatch, SqlResult, Timestamp};
+use tidemark_repr::{NodeId, SqlResult, Timestamp};
 use tidemark_runtime::pool::{self, Priority, Task, TaskControl};
 use tidemark_runtime::process::read_wall_clock;
 use tidemark_runtime::task::JoinSet;
@@ -19,8 +19,7 @@ use tokio::time::sleep;
 use crate::batch::BatchQueue;
 use crate::committer::Committer;
 use crate::error::{SourceError, SourceResult};
-use crate::progress::read_rows;
-use crate::{Progress, counter, kafka, postgres};
+use crate::{Progress, counter, postgres};
 
 const RESTART_BACKOFF: Backoff = Backoff::new(MAINTENANCE_INTERVAL, WARNING_INTERVAL);
 
@@ -46,13 +45,10 @@ pub(crate) struct Epoch<'a> {
     pub queue: BatchQueue,
 }
 
-type ProgressCondition = Box<dyn Fn(&Progress, &Source) -> bool + Send + Sync>;
-
 /// The sources of one frontend. Dropping it stops them.
 pub struct Sources {
     clients: Arc<Clients>,
     markers: postgres::MarkerWriter,
-    kafka_clients: kafka::ClientCache,
     _supervisor: JoinSet<()>,
 }
 
@@ -61,13 +57,7 @@ impl Sources {
     pub fn start(clients: Clients) -> Self {
         let (clients, mut supervisor) = (Arc::new(clients), JoinSet::new());
         supervisor.spawn(supervise_sources(clients.clone()));
-        supervisor.spawn(crate::expiry::supervise_expiry(clients.clone()));
-        Self {
-            clients,
-            markers: postgres::MarkerWriter::default(),
-            kafka_clients: kafka::ClientCache::default(),
-            _supervisor: supervisor,
-        }
+        Self { clients, markers: postgres::MarkerWriter::default(), _supervisor: supervisor }
     }
 
     /// Returns the latest progress of `source`, and its age in milliseconds.
@@ -78,38 +68,17 @@ impl Sources {
         Ok((progress, lag_ms))
     }
 
-    /// Returns the latest rows of `table`, or none if it does not exist. Fails with 53200 above 64 MiB.
-    pub async fn read_latest_rows(&self, table: CollectionId) -> SqlResult<Vec<RowBatch>> {
-        let snapshot = self.clients.reads.acquire_read_snapshot().await;
-        if snapshot.catalog.get_item(table).is_none() {
-            return Ok(Vec::new());
-        }
-        read_rows(&self.clients.peeks, table, snapshot.timestamp).await
-    }
-
     /// Returns a published timestamp at which `source` has everything that its upstream committed before this call.
     pub async fn wait_for_upstream(&self, source: &Source) -> SqlResult<Timestamp> {
         let Clients { control, reads, peeks, .. } = &*self.clients;
         source.check_not_stopped()?;
-        let catalog = control.get_metadata().catalog.clone();
-        let is_reached: ProgressCondition = match &source.upstream {
-            Upstream::Postgres { connection, .. } => {
-                let marker =
-                    self.markers.write_marker(&catalog.get_sources().resolve_postgres_connection(connection)?).await?;
-                Box::new(move |progress, source| marker.is_reached(progress, source))
-            }
-            Upstream::Kafka { connection, topic, .. } => {
-                let credentials = catalog.get_sources().resolve_kafka_connection(connection)?;
-                let status = self.kafka_clients.fetch_status(credentials, topic.clone()).await?;
-                Box::new(move |progress, source| status.is_reached(progress, source))
-            }
-            Upstream::Counter | Upstream::KeyValue => return Ok(0),
-        };
+        let Some(credentials) = find_credentials(&control.get_metadata().catalog, source) else { return Ok(0) };
+        let marker = self.markers.write_marker(&credentials).await?;
         loop {
             let snapshot = reads.acquire_read_snapshot().await;
             snapshot.catalog.get_sources().require_source(&source.name)?.check_not_stopped()?;
             let progress = Progress::read_table(peeks, source.progress_table, snapshot.timestamp).await?;
-            if is_reached(&progress, snapshot.catalog.get_sources().require_source(&source.name)?) {
+            if marker.is_reached(&progress, snapshot.catalog.get_sources().require_source(&source.name)?) {
                 return Ok(snapshot.timestamp);
             }
             control.wait_until_published(snapshot.timestamp + 1).await;
@@ -122,12 +91,12 @@ pub(crate) fn read_clock_us() -> i64 {
     read_wall_clock().as_micros() as i64
 }
 
-fn find_credentials(catalog: &Catalog, source: &Source) -> Option<Credentials<Connection>> {
+fn find_credentials(catalog: &Catalog, source: &Source) -> Option<Credentials> {
     catalog.get_sources().resolve_connection(source.upstream.get_connection()?).ok()
 }
 
 /// Selects a live frontend by rendezvous hashing, so the failure of one moves only its own sources.
-pub(crate) fn select_owner(metadata: &Metadata, token: u64) -> Option<NodeId> {
+fn select_owner(metadata: &Metadata, token: u64) -> Option<NodeId> {
     let compute_weight = |name: &str| {
         let digest = ring::digest::digest(&ring::digest::SHA256, format!("{token} {name}").as_bytes());
         digest.as_ref().first_chunk::<8>().copied()
@@ -137,7 +106,7 @@ pub(crate) fn select_owner(metadata: &Metadata, token: u64) -> Option<NodeId> {
 }
 
 /// A task restarts when this changes: the version of its source, or `None` after a drop, and the credentials.
-type TaskInputs = (Option<u64>, Option<Credentials<Connection>>);
+type TaskInputs = (Option<u64>, Option<Credentials>);
 
 async fn supervise_sources(clients: Arc<Clients>) {
     let mut receiver = clients.control.watch_metadata();
@@ -146,15 +115,15 @@ async fn supervise_sources(clients: Arc<Clients>) {
         let metadata = receiver.borrow_and_update().clone();
         let (sources, mut previous_tasks) = (metadata.catalog.get_sources(), std::mem::take(&mut tasks));
         let running = sources.list_sources().filter(|source| source.error.is_none());
-        let running = running.map(|source| (source.token, Some(source.clone()), None));
+        let running =
+            running.map(|source| (source.token, Some(source.clone()), find_credentials(&metadata.catalog, source)));
         let dropped =
             sources.list_dropped_sources().map(|(token, credentials)| (token, None, Some(credentials.clone())));
         for (token, source, credentials) in Vec::from_iter(running.chain(dropped)) {
             if select_owner(&metadata, token) != Some(clients.control.get_node_id()) {
                 continue;
             }
-            let current_credentials = source.as_ref().and_then(|source| find_credentials(&metadata.catalog, source));
-            let inputs = (source.as_ref().map(|source| source.version), current_credentials);
+            let inputs = (source.as_ref().map(|source| source.version), credentials.clone());
             let kept = previous_tasks.remove(&token).filter(|(previous_inputs, _)| *previous_inputs == inputs);
             let clients = clients.clone();
             let work = async move {
@@ -220,20 +189,8 @@ async fn run_epoch(clients: &Clients, source: &Source, backoff: &mut Backoff) ->
 async fn produce_batches(epoch: &Epoch<'_>) -> SourceResult<Infallible> {
     match &epoch.source.upstream {
         Upstream::Postgres { connection, publication } => {
-            postgres::produce_batches(
-                epoch,
-                &epoch.catalog.get_sources().resolve_postgres_connection(connection)?,
-                publication,
-            )
-            .await
-        }
-        Upstream::Kafka { connection, topic, envelope } => {
-            let (credentials, topic) =
-                (epoch.catalog.get_sources().resolve_kafka_connection(connection)?, topic.clone());
-            kafka::produce_batches(epoch, *envelope, move || kafka::BrokerTopic::open(&credentials, topic)).await
-        }
-        Upstream::KeyValue => {
-            kafka::produce_batches(epoch, Envelope::Upsert, || Ok(kafka::GeneratedTopic::default())).await
+            postgres::produce_batches(epoch, &epoch.catalog.get_sources().resolve_connection(connection)?, publication)
+                .await
         }
         Upstream::Counter => counter::produce_batches(epoch).await,
     }

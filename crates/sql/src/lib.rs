@@ -30,9 +30,9 @@ mod system;
 
 pub use binder::{append_view_changes, bind, bind_as_of, collect_read_set, is_widening, list_upgrade_operations};
 pub use logical::gate::gate_subqueries;
-pub use parser::{Fingerprint, parse};
+pub use parser::parse;
 pub use plan::{BindContext, BoundStatement, Plan};
-pub use system::{build_system_rows, format_view_definition, get_system_columns};
+pub use system::{build_system_rows, get_system_columns};
 
 /// The PostgreSQL release whose dialect and catalog Tidemark follows.
 pub const SERVER_VERSION: &str = "15.0";
@@ -42,7 +42,6 @@ pub const SERVER_VERSION: &str = "15.0";
 pub struct Statement {
     kind: ast::StatementKind,
     text: Box<str>,
-    fingerprint: Fingerprint,
     /// The indexes of the parameters that occur more than once.
     repeated_parameters: Box<[usize]>,
 }
@@ -53,11 +52,6 @@ impl Statement {
         &self.text
     }
 
-    /// Returns the statement's identity apart from its literals.
-    pub fn get_fingerprint(&self) -> &Fingerprint {
-        &self.fingerprint
-    }
-
     /// If the statement is a query with `AS OF`, returns a query with the same clause that names no object.
     pub fn extract_as_of_query(&self) -> Option<Self> {
         let ast::StatementKind::Query { as_of: as_of @ Some(_), .. } = self.kind.get_row_source() else { return None };
@@ -65,11 +59,6 @@ impl Statement {
         let ast::StatementKind::Query { query, .. } = statement.kind else { return None };
         statement.kind = ast::StatementKind::Query { query, as_of: as_of.clone() };
         Some(statement)
-    }
-
-    /// Returns whether the statement needs [`BindContext::temporary_schema`].
-    pub fn creates_temporary_relation(&self) -> bool {
-        matches!(&self.kind, ast::StatementKind::Ddl(ddl) if ddl.creates_temporary_relation())
     }
 
     /// Returns the command if the statement concerns only the session, so that it can run without a catalog.

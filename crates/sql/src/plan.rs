@@ -3,9 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_catalog::{
-    CatalogOp, CatalogReadSet, DEFAULT_SCHEMA, Item, RoleIdentity, TEMPORARY_SCHEMA_ALIAS, is_temporary_schema,
-};
+use tidemark_catalog::{CatalogOp, CatalogReadSet, DEFAULT_SCHEMA, Item, RoleIdentity};
 use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, TimeZone};
 
@@ -24,29 +22,12 @@ pub struct BindContext {
     pub time_zone: TimeZone,
     /// The zone of the statement's literals, if it was prepared in another one than `time_zone`.
     pub literal_time_zone: Option<TimeZone>,
-    /// The session's temporary schema, which need not exist. A statement that creates a relation in it requires one.
-    pub temporary_schema: Option<String>,
 }
 
 impl BindContext {
-    /// Returns the schema that `name` means in this session, or `None` for the temporary schema of another one.
-    pub(crate) fn resolve_schema_name<'a>(&'a self, name: &'a str) -> Option<&'a str> {
-        match self.temporary_schema.as_deref() {
-            Some(own_schema) if name == own_schema || name == TEMPORARY_SCHEMA_ALIAS => Some(own_schema),
-            _ => (!is_temporary_schema(name)).then_some(name),
-        }
-    }
-
-    /// Returns the schemas that precede the search path because it does not list them.
-    pub(crate) fn list_implicit_schema_names(&self) -> impl Iterator<Item = &str> {
-        let names = self.temporary_schema.as_deref().into_iter().chain(["pg_catalog"]);
-        names.filter(|name| self.list_schema_names().all(|listed| listed != *name))
-    }
-
     /// Returns the names of the search path, whether or not their schemas exist.
     pub(crate) fn list_schema_names(&self) -> impl Iterator<Item = &str> {
-        let names = self.search_path.iter().map(|name| if name == "$user" { &self.user.name } else { name });
-        names.filter_map(|name| self.resolve_schema_name(name))
+        self.search_path.iter().map(|name| if name == "$user" { &self.user.name } else { name }.as_str())
     }
 }
 
@@ -58,7 +39,6 @@ impl Default for BindContext {
             cluster: None,
             time_zone: TimeZone::UTC,
             literal_time_zone: None,
-            temporary_schema: None,
         }
     }
 }
@@ -152,8 +132,6 @@ pub enum Effect {
     CancelBackend,
     /// `pg_terminate_backend(pid)`.
     TerminateBackend,
-    /// `pg_stat_statements_reset()`.
-    ResetStatements,
 }
 
 /// An `INSERT`.
@@ -315,14 +293,10 @@ impl SubscribePlan {
 pub enum ExplainPlan {
     /// The plan of a query, or of the rows that a write reads.
     Query(SelectPlan),
-    /// The optimized plan of a materialized view or of a subscription.
+    /// The dataflow of a materialized view or of a subscription.
     Dataflow(RelationExpr),
     /// `EXPLAIN TIMESTAMP FOR`.
     Timestamp(SelectPlan),
-    /// `EXPLAIN ANALYZE` of this query, which takes the same parameters.
-    AnalyzeQuery(Arc<Statement>),
-    /// `EXPLAIN ANALYZE MATERIALIZED VIEW`.
-    AnalyzeView(CollectionId),
 }
 
 /// A change to the catalog.
@@ -356,8 +330,6 @@ pub enum DdlStep {
     Ddl(String),
     /// Drops this table once the materialized views that the transaction replaces have stopped reading it.
     DropAfterCommit(tidemark_repr::CollectionId),
-    /// Makes the transaction drop this new table at its end.
-    DropOnCommit(tidemark_catalog::QualifiedName),
 }
 
 /// A statement that concerns only the session. Setting names are lower case.
@@ -396,8 +368,6 @@ pub enum SessionCommand {
     ShowAll,
     /// `DISCARD ALL`.
     DiscardAll,
-    /// `DISCARD TEMPORARY`.
-    DiscardTemporary,
     /// `FETCH` or `MOVE`, forward only.
     Fetch {
         /// The cursor.

@@ -73,11 +73,6 @@ pub(crate) fn fits_cell(byte_count: usize, cell_bytes: usize) -> bool {
     byte_count <= cell_bytes && cell_bytes - byte_count < 2 * compute_class_step(byte_count)
 }
 
-/// Returns the size of a full page of cells of `cell_bytes`.
-pub(crate) fn compute_page_bytes(cell_bytes: usize) -> usize {
-    SizeClass::new(cell_bytes).page_cell_count as usize * cell_bytes
-}
-
 impl SizeClass {
     fn new(cell_bytes: usize) -> Self {
         let page_bytes = (cell_bytes * MIN_PAGE_CELL_COUNT).next_power_of_two().max(PAGE_BYTES) - ALLOCATION_TAG_BYTES;

@@ -47,13 +47,6 @@ impl CurrentRows {
         }
     }
 
-    /// Sizes the primary index for `slot_count` slots, unless it has any.
-    pub fn reserve_slots(&mut self, slot_count: usize) {
-        if self.get_slot_count() == 0 {
-            self.primary_index = HashIndex::with_capacity(slot_count);
-        }
-    }
-
     pub fn get_slots(&self) -> &SlotTable {
         &self.slots
     }
@@ -219,19 +212,9 @@ impl CurrentRows {
 
     /// Frees the slot of the deletion at `address`.
     pub fn remove_deletion(&mut self, address: CellAddress) {
-        self.deleted_cell_bytes -= self.heap.get_cell(address).len();
-        self.remove_slot(address);
-    }
-
-    /// Frees the slot of the row at `address`, which has no other version.
-    pub fn remove_live_row(&mut self, address: CellAddress) {
-        self.slots.mark_deleted(self.get_version(address).slot, 0);
-        self.remove_slot(address);
-    }
-
-    #[inline]
-    fn remove_slot(&mut self, address: CellAddress) {
-        let version = Version::decode(self.heap.get_cell(address));
+        let cell = self.heap.get_cell(address);
+        let version = Version::decode(cell);
+        self.deleted_cell_bytes -= cell.len();
         self.hashed_by_row_count -= usize::from(version.is_hashed_by_row);
         self.primary_index.remove_value(self.key.hash_version(&version), address);
         self.slots.free_slot(version.slot);

@@ -1,6 +1,6 @@
 //! Access paths: how a selection is read from a table, resumably.
 
-use std::ops::ControlFlow;
+use std::ops::{Bound, ControlFlow};
 
 use smallvec::SmallVec;
 use tidemark_repr::{Diff, Key, RowRef};
@@ -32,10 +32,6 @@ pub(crate) enum Cursor {
 pub(crate) struct ReadStep<'a, Visit> {
     pub table: &'a Table,
     pub horizon: Sequence,
-    /// Versions from before this change are skipped.
-    pub first_change: Sequence,
-    /// Whether a scan of all slots also visits the key of each deletion, with the multiplicity -1.
-    pub has_deletions: bool,
     /// The number of entries that the step may still examine.
     pub entry_budget: usize,
     /// The size of the rows that it may still visit. The last one can exceed it.
@@ -112,9 +108,6 @@ impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
 
     #[inline]
     fn visit_version(&mut self, version: &Version<'_>) {
-        if version.begin < self.first_change {
-            return;
-        }
         (self.visit)(version.row, version.count);
         self.byte_budget = self.byte_budget.saturating_sub(version.row.as_bytes().len());
         if self.byte_budget == 0 {
@@ -139,8 +132,7 @@ impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
         let mut addresses = SmallVec::<[CellAddress; PREFETCHED_CELL_COUNT]>::new();
         let mut group_budget = self.entry_budget.min(PREFETCHED_CELL_COUNT);
         self.entry_budget -= group_budget;
-        let deletion_horizon = if self.has_deletions { self.first_change } else { self.horizon };
-        let next_slot = rows.get_slots().visit_slots(start, deletion_horizon, &mut group_budget, |address| {
+        let next_slot = rows.get_slots().visit_slots(start, self.horizon, &mut group_budget, |address| {
             rows.prefetch_cell(address);
             addresses.push(address);
         });
@@ -149,12 +141,7 @@ impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
             if self.byte_budget == 0 {
                 return Some(current.slot);
             }
-            let version = match self.table.find_version(current, self.horizon) {
-                Some(version @ Version { count: 0, .. }) => {
-                    self.has_deletions.then_some(Version { count: -1, ..version })
-                }
-                version => version,
-            };
+            let version = self.table.find_visible_version(current, self.horizon);
             if let Some(version) = version.filter(|version| selection.matches_row(version.row)) {
                 self.visit_version(&version);
             }
@@ -222,7 +209,16 @@ impl<'a, Visit: FnMut(&RowRef, Diff)> ReadStep<'a, Visit> {
         keys: &KeyRange,
         next_item: Option<Position<Key>>,
     ) -> Option<Position<Key>> {
-        let (lower, upper) = keys.to_half_open_bounds();
+        let lower = match &keys.lower {
+            Bound::Unbounded => Key::EMPTY,
+            Bound::Included(lower) => lower.clone(),
+            Bound::Excluded(lower) => lower.to_prefix_end(),
+        };
+        let upper = match &keys.upper {
+            Bound::Unbounded => Key::EMPTY.to_prefix_end(),
+            Bound::Included(upper) => upper.to_prefix_end(),
+            Bound::Excluded(upper) => upper.clone(),
+        };
         let mut range = ItemRange {
             lower: Position::new(&lower, 0),
             upper: Position::new(&upper, 0),

@@ -157,23 +157,15 @@ pub(crate) struct HashIndex {
     table: GroupTable,
     resize: Option<Box<Resize>>,
     value_count: usize,
-    /// Until a value is removed, free groups are reserved for further ones.
-    has_removed: bool,
 }
 
 impl Default for HashIndex {
     fn default() -> Self {
-        Self::with_capacity(0)
+        Self { table: GroupTable::new(1), resize: None, value_count: 0 }
     }
 }
 
 impl HashIndex {
-    /// Returns an index that takes `value_count` values, and a quarter more, without a resize.
-    pub fn with_capacity(value_count: usize) -> Self {
-        let group_count = (value_count + value_count / 4).div_ceil(MAX_GROUP_LOAD).max(1);
-        Self { table: GroupTable::new(group_count), resize: None, value_count: 0, has_removed: false }
-    }
-
     pub fn get_value_count(&self) -> usize {
         self.value_count
     }
@@ -221,7 +213,6 @@ impl HashIndex {
     pub fn remove_value(&mut self, hash: u64, value: u32) {
         self.get_table_mut(value).remove_value(hash, value);
         self.value_count -= 1;
-        self.has_removed = true;
     }
 
     /// Counts as an insertion.
@@ -242,13 +233,13 @@ impl HashIndex {
 
     /// Returns whether a resize would free much of the table.
     pub fn is_sparse(&self) -> bool {
-        self.has_removed && self.value_count < (self.table.0.len() - 1) * MIN_GROUP_LOAD
+        self.value_count < (self.table.0.len() - 1) * MIN_GROUP_LOAD
     }
 
     /// Starts a resize unless one is in progress, and does one step of it. `list_values` receives a value, and returns all
     /// values from that one on in ascending order, each with its hash.
     pub fn advance_resize<Values: Iterator<Item = (u32, u64)>>(&mut self, list_values: impl FnOnce(u32) -> Values) {
-        let Self { table, resize, value_count, .. } = self;
+        let Self { table, resize, value_count } = self;
         let progress = resize.get_or_insert_with(|| {
             let group_count = (*value_count * 3 / 2).div_ceil(MAX_GROUP_LOAD).max(1);
             Box::new(Resize { old_table: std::mem::replace(table, GroupTable::new(group_count)), position: 0 })

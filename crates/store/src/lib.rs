@@ -1,7 +1,7 @@
 //! Multi-version indexes and their compaction.
 //!
 //! A [`Partition`] holds one partition of a table or a materialized view. It has one writer and any
-//! number of readers on other threads. A [`PartitionCopy`] is a cheaper structure for a frontend's cache.
+//! number of readers on other threads.
 //!
 //! # Invariant
 //!
@@ -25,7 +25,6 @@
 //! | Current | Packed cells, found through a hash index and by slot | `collection` |
 //! | Superseded after the index's since | The undo log | `history` |
 //! | Older, and seen by a held snapshot | One segment per snapshot | `hold` |
-//! | Current and unchanged since a [`Flush`] | Also, or only, in the [`Run`]s of a table | None |
 //!
 //! # Example
 //!
@@ -51,23 +50,20 @@ mod cell_heap;
 mod chain_shortcuts;
 mod change_block;
 mod changelog;
-mod cold;
-mod copy;
 mod current_rows;
 mod cursor;
 mod error_history;
 mod hash_index;
 mod item_tree;
 mod latest_rows;
+mod lookup;
 mod ordered_index;
 mod partition;
 mod pinned_versions;
 mod row_key;
-mod run;
 mod scan;
 mod selection;
 mod slot_table;
-mod sorted_file;
 mod table;
 mod undo_log;
 mod update_pairs;
@@ -75,12 +71,9 @@ mod upper;
 mod version;
 mod version_page;
 
-pub use cold::{Flush, RowLoader};
-pub use copy::{CopyIndex, CopyMiss, CopyStats, KeyLookup, PartitionCopy, RangeCursor};
+pub use lookup::prefetch_lookups;
 pub use partition::{Change, Changes, Laziness, Partition, PartitionStats, ReadError};
 pub use pinned_versions::SnapshotBytes;
-pub use run::Run;
-pub use scan::{CHUNK_ENTRY_COUNT, Scan};
+pub use scan::Scan;
 pub use selection::{Columns, KeyRange, ScanOrder, Selection};
-pub use sorted_file::{FileFactory, NewFile, SortedFile, StoredFile};
 pub use tidemark_timeline::Retention;

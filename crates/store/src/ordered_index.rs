@@ -133,12 +133,6 @@ impl OrderedIndex {
         self.update_items(item_changes, |(.., change), old| Some(change.update_lifetime(old)));
     }
 
-    /// Removes the item of each of `versions`.
-    pub fn remove_items<'a>(&mut self, versions: impl Iterator<Item = Version<'a>>) {
-        let columns = Columns::from_slice(&self.columns);
-        self.update_items(versions.map(|version| (extract_key(version.row, &columns), version.slot, ())), |_, _| None);
-    }
-
     /// Removes the item of each of `versions` if only versions that ended before `first_live`, and are not pinned, had it.
     pub fn remove_unused_items<'a>(
         &mut self,

@@ -1,7 +1,7 @@
 //! One partition of a collection: its frontiers, and the locking between its writer and readers.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use smallvec::SmallVec;
@@ -18,7 +18,7 @@ use crate::cursor::{Cursor, ReadStep, STEP_BYTES};
 use crate::error_history::ErrorHistory;
 use crate::ordered_index::OrderedIndex;
 use crate::pinned_versions::SnapshotBytes;
-use crate::scan::{CHUNK_ENTRY_COUNT, Scan};
+use crate::scan::Scan;
 use crate::selection::{Columns, Selection};
 use crate::table::Table;
 use crate::update_pairs::{PairedDiff, pair_diffs};
@@ -53,9 +53,6 @@ pub enum ReadError {
         /// The time from which the partition is readable.
         since: Timestamp,
     },
-    /// See [`Partition::get_failure`].
-    #[error("a file of the table cannot be read")]
-    Corrupt,
 }
 
 /// A contiguous part of the changelog.
@@ -72,12 +69,8 @@ pub struct Changes {
 pub struct PartitionStats {
     /// The number of distinct current rows.
     pub row_count: usize,
-    /// Those of them that are only in files.
-    pub cold_row_count: usize,
-    /// The memory of the other current rows and their indexes.
+    /// The memory of the current rows and their indexes.
     pub live_bytes: usize,
-    /// An estimate of the memory that the cold rows would take.
-    pub cold_bytes: usize,
     /// The memory of superseded versions, with the slots and index items that only they need.
     pub version_bytes: usize,
     /// The number of items in the primary index and all ordered indexes.
@@ -87,11 +80,6 @@ pub struct PartitionStats {
 }
 
 impl PartitionStats {
-    /// Returns the memory that all current rows would take.
-    pub fn get_total_bytes(&self) -> usize {
-        self.live_bytes + self.cold_bytes
-    }
-
     /// Returns the bytes that compaction to the upper would free.
     pub fn get_history_bytes(&self) -> usize {
         self.version_bytes + self.changelog_bytes
@@ -128,13 +116,8 @@ pub struct Partition {
     /// The timestamps of running scans. One is added only under the state's lock.
     pub(crate) pins: Mutex<Vec<Timestamp>>,
     /// Serializes compactions, each of which works from its own list of snapshots.
-    pub(crate) compaction_lock: Mutex<()>,
-    /// The number of rows that have left memory. A writer holds it, so that none leaves meanwhile. It is locked before the state.
-    pub(crate) evicted_count: Mutex<u64>,
-    /// No row leaves memory while this has a clone. One is made only under the state's lock, or before that is taken.
-    pub(crate) residency: Arc<()>,
-    pub(crate) failure: OnceLock<String>,
-    pub(crate) row_memory: MemoryAccount,
+    compaction_lock: Mutex<()>,
+    row_memory: MemoryAccount,
     changelog_memory: MemoryAccount,
 }
 
@@ -157,9 +140,6 @@ impl Partition {
             written_timestamp: AtomicU64::new(as_of),
             pins: Mutex::default(),
             compaction_lock: Mutex::default(),
-            evicted_count: Mutex::default(),
-            residency: Arc::default(),
-            failure: OnceLock::new(),
             row_memory,
             changelog_memory: MemoryAccount::new(MemoryKind::History),
         }
@@ -211,12 +191,8 @@ impl Partition {
     pub fn get_stats(&self) -> PartitionStats {
         let state = self.state.read();
         let deleted_bytes = state.table.get_deleted_bytes();
-        let (cold_row_count, mean_row_bytes) =
-            state.table.files.as_ref().map_or((0, 0), |files| (files.cold_row_count, files.mean_row_bytes));
         PartitionStats {
-            row_count: state.table.rows.get_slots().get_live_count() + cold_row_count,
-            cold_row_count,
-            cold_bytes: cold_row_count * mean_row_bytes,
+            row_count: state.table.rows.get_slots().get_live_count(),
             live_bytes: self.row_memory.get_bytes().saturating_sub(deleted_bytes),
             version_bytes: state.table.get_superseded_bytes() + deleted_bytes,
             index_item_count: state.table.count_index_items(),
@@ -267,11 +243,6 @@ impl Partition {
         self.changelog_memory.charge_allocations(|| state.changelog.push_back(entry));
     }
 
-    /// Sizes the primary index of an empty partition for `row_count` rows, which spares their insertion all resizes.
-    pub fn reserve_rows(&self, row_count: usize) {
-        self.row_memory.charge_allocations(|| self.state.write().table.rows.reserve_slots(row_count));
-    }
-
     /// Adds the diffs of `batch`. Several batches may have the same timestamp.
     ///
     /// # Panics
@@ -309,23 +280,12 @@ impl Partition {
     }
 
     /// Applies `changes` in order, and records their net diffs. A partition takes either upserts or
-    /// diffs, never both. It reads the cold rows that it replaces, so the caller must check [`Partition::get_failure`].
+    /// diffs, never both.
     ///
     /// # Panics
     ///
     /// If `timestamp` is below the upper or below that of an earlier write.
     pub fn apply_upserts<'a>(&self, timestamp: Timestamp, changes: impl IntoIterator<Item = Change<'a>>) {
-        if let Some(_eviction_guard) = self.prepare_resident_write() {
-            return self.apply_resident_upserts(timestamp, changes.into_iter());
-        }
-        let changes = Vec::from_iter(changes);
-        if let Ok(_eviction_guard) = self.prepare_cold_write(&changes) {
-            self.apply_resident_upserts(timestamp, changes.into_iter());
-        }
-    }
-
-    /// Like [`Partition::apply_upserts`], for `changes` that replace no cold row.
-    fn apply_resident_upserts<'a>(&self, timestamp: Timestamp, changes: impl Iterator<Item = Change<'a>>) {
         let mut state = self.begin_write(timestamp);
         let _scope = self.row_memory.enter();
         let hash_key = |table: &Table, change| match change {
@@ -333,7 +293,7 @@ impl Partition {
             Change::Delete(key) => table.rows.key.hash_bytes(key),
         };
         let (mut diff_bytes, mut packer) = (0, RowPacker::new());
-        apply_in_chunks(&mut state, changes, hash_key, |table, hash, change| match change {
+        apply_in_chunks(&mut state, changes.into_iter(), hash_key, |table, hash, change| match change {
             Change::Upsert(row) => {
                 diff_bytes += 2 * row.as_bytes().len();
                 table.upsert_row(hash, row);
@@ -356,27 +316,6 @@ impl Partition {
             let copy_diffs = || UpdateBatch::new(timestamp, diffs.to_batch());
             let entry = RwLockWriteGuard::unlocked(&mut state, || create_entry(&self.changelog_memory, copy_diffs));
             self.record_entry(&mut state, entry);
-        }
-    }
-
-    /// Like [`Partition::apply_upserts`] with a deletion of each of `keys`. It is slower, but it frees the memory of the rows
-    /// as they enter the history.
-    pub fn delete_in_bulk(&self, timestamp: Timestamp, keys: &[Key]) {
-        if timestamp == self.as_of {
-            return self.apply_upserts(timestamp, keys.iter().map(Change::Delete));
-        }
-        let load_rows = || self.prepare_cold_write(&Vec::from_iter(keys.iter().map(Change::Delete))).ok();
-        let Some(_eviction_guard) = self.prepare_resident_write().or_else(load_rows) else { return };
-        let mut state = self.begin_write(timestamp);
-        let keys = Vec::from_iter(keys.iter().map(|key| (state.table.rows.key.hash_bytes(key), key)));
-        let (mut remaining_keys, _scope) = (&keys[..], self.row_memory.enter());
-        while let Some(entry) = state.table.move_rows(&mut remaining_keys, &self.changelog_memory) {
-            seal_changes(&mut state, None);
-            self.record_entry(&mut state, entry);
-            RwLockWriteGuard::bump(&mut state);
-            while state.table.rows.shrink_memory() {
-                RwLockWriteGuard::bump(&mut state);
-            }
         }
     }
 
@@ -472,7 +411,7 @@ impl Partition {
     }
 
     /// Reads `selection` under one short lock, if that takes at most `entry_limit` index entries and 256 KiB, and
-    /// the partition has no recent errors and needs no file. Returns `None` if a [`Scan`] is needed instead.
+    /// the partition has no recent errors. Returns `None` if a [`Scan`] is needed instead.
     pub fn try_lookup(
         &self,
         timestamp: Timestamp,
@@ -484,12 +423,6 @@ impl Partition {
             return Ok(None);
         }
         let mut cursor = Cursor::new(&state.table, selection);
-        if let Some(base) = state.table.get_cold_base() {
-            let (Cursor::Primary { .. }, Selection::Keys { keys, .. }) = (&cursor, selection) else { return Ok(None) };
-            if keys.iter().take(entry_limit).any(|key| state.table.needs_file_lookup(base, key)) {
-                return Ok(None);
-            }
-        }
         let is_small = state.table.rows.get_slots().get_live_count() <= entry_limit;
         if cursor.is_sequential() && !(is_small && *selection == Selection::All) {
             return Ok(None);
@@ -499,8 +432,6 @@ impl Partition {
         let mut step = ReadStep {
             table: &state.table,
             horizon: state.table.find_horizon(timestamp),
-            first_change: 0,
-            has_deletions: false,
             entry_budget: entry_limit.div_ceil(state.table.get_entry_cost(timestamp)),
             byte_budget: STEP_BYTES,
             visit,
@@ -552,7 +483,7 @@ impl Partition {
         mut visit: impl FnMut(&RowRef, Diff),
     ) -> Result<Vec<(SqlError, Diff)>, ReadError> {
         let mut scan = Scan::start(self, timestamp, selection.clone())?;
-        while let Some(chunk) = scan.try_read_chunk(CHUNK_ENTRY_COUNT)? {
+        for chunk in &mut scan {
             chunk.iter().for_each(|(row, count)| visit(row, count));
         }
         Ok(scan.get_errors().to_vec())
@@ -586,9 +517,8 @@ impl Partition {
         while state.table.collect_garbage() {
             RwLockWriteGuard::bump(&mut state);
         }
-        let deleted_keys = state.table.advance_stable_base();
         drop(state);
-        drop((truncated_batches, deleted_keys));
+        drop(truncated_batches);
     }
 
     /// Makes `column_lists` the set of ordered indexes. A new index is used once
@@ -650,7 +580,7 @@ fn seal_changes(state: &mut RwLockWriteGuard<'_, State>, mut diffs: Option<&mut 
 }
 
 /// Applies each item to the table. Each chunk is prefetched first, and followed by waiting readers.
-pub(crate) fn apply_in_chunks<T: Copy>(
+fn apply_in_chunks<T: Copy>(
     state: &mut RwLockWriteGuard<'_, State>,
     mut items: impl Iterator<Item = T>,
     hash_key: impl Fn(&Table, T) -> u64,

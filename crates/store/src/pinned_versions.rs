@@ -150,11 +150,6 @@ impl PinnedVersions {
         Some(self.snapshots[index].1)
     }
 
-    /// Returns the horizon of the first held snapshot.
-    pub fn get_oldest_horizon(&self) -> Option<Sequence> {
-        self.snapshots.first().map(|(_, horizon)| *horizon)
-    }
-
     /// Returns the number of held snapshots before `reviewed_from`, and how many of the next are the first of `timestamps`.
     pub fn count_unchanged_snapshots(&self, reviewed_from: Timestamp, timestamps: &[Timestamp]) -> (usize, usize) {
         let kept_count = self.snapshots.partition_point(|(time, _)| *time < reviewed_from);
@@ -324,13 +319,8 @@ impl PinnedVersions {
         }
     }
 
-    /// Divides `total_bytes` among the held snapshots, in proportion to the size of their records. `get_moved_bytes` adds
-    /// the rows outside the records of a horizon.
-    pub fn list_snapshot_bytes(
-        &self,
-        total_bytes: usize,
-        get_moved_bytes: impl Fn(Sequence) -> usize,
-    ) -> Vec<SnapshotBytes> {
+    /// Divides `total_bytes` among the held snapshots, in proportion to the size of their records.
+    pub fn list_snapshot_bytes(&self, total_bytes: usize) -> Vec<SnapshotBytes> {
         let record_bytes: usize = self.segments.iter().map(|segment| segment.record_bytes).sum();
         let scale_bytes =
             |byte_count: usize| (byte_count as u128 * total_bytes as u128 / record_bytes as u128) as usize;
@@ -347,10 +337,6 @@ impl PinnedVersions {
                 size.latest_bytes = scale_bytes(segment.record_bytes);
                 size.exclusive_bytes = if group.len() == 1 { scale_bytes(segment.exclusive_bytes) } else { 0 };
             }
-            let (moved_bytes, is_earliest) = (get_moved_bytes(group[0].1), sizes.len() == 1);
-            let size = sizes.last_mut().expect("no group is empty");
-            size.latest_bytes += moved_bytes;
-            size.exclusive_bytes += if is_earliest { moved_bytes } else { 0 };
         }
         sizes
     }

@@ -7,7 +7,6 @@ use tidemark_repr::hash::HashMap;
 use tidemark_repr::{Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch};
 
 use crate::change_block::{ChangeBlock, hash_key};
-use crate::cold::ColdScan;
 use crate::cursor::{Cursor, ReadStep, STEP_BYTES};
 use crate::error_history::add_error;
 use crate::partition::{Partition, ReadError};
@@ -15,7 +14,7 @@ use crate::selection::{ScanOrder, Selection, extract_key};
 use crate::version::Sequence;
 
 /// The entries that [`Iterator::next`] examines under one acquisition of the read lock.
-pub const CHUNK_ENTRY_COUNT: usize = 512;
+const CHUNK_ENTRY_COUNT: usize = 512;
 /// The key hashes that one chunk compares when it undoes a lookup.
 const CHUNK_HASH_COUNT: usize = 1 << 16;
 /// Visiting a batch costs as much as comparing this many hashes.
@@ -41,28 +40,11 @@ pub struct Scan<P: Deref<Target = Partition> = Arc<Partition>> {
     /// What to add to a row's multiplicity in the index.
     corrections: HashMap<Row, Diff>,
     /// `None` once the index is exhausted.
-    source: Option<RowSource>,
+    cursor: Option<Cursor>,
     /// Whether the order is requested and not provided by the cursor.
     needs_sort: bool,
     /// Rows that are returned after the index is exhausted, from the back.
     deferred_rows: Vec<(Key, Row, Diff)>,
-}
-
-enum RowSource {
-    /// All rows are in memory, and the second field keeps them there.
-    Memory(Cursor, Arc<()>),
-    Cold(Box<ColdScan>),
-    /// The versions and the deletions from this change on.
-    Changes(Cursor, Sequence),
-}
-
-impl RowSource {
-    fn is_sequential(&self) -> bool {
-        match self {
-            Self::Memory(cursor, _) | Self::Changes(cursor, _) => cursor.is_sequential(),
-            Self::Cold(scan) => scan.is_sequential(),
-        }
-    }
 }
 
 impl<P: Deref<Target = Partition>> Scan<P> {
@@ -72,10 +54,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         let index_timestamp = partition.check_readable(&state, timestamp)?;
         partition.pins.lock().push(index_timestamp);
         let horizon = state.table.find_horizon(index_timestamp);
-        let source = match state.table.get_cold_base() {
-            Some(base) => RowSource::Cold(ColdScan::new(&state.table, base.clone(), &selection)),
-            None => RowSource::Memory(Cursor::new(&state.table, &selection), partition.residency.clone()),
-        };
+        let cursor = Cursor::new(&state.table, &selection);
         let undo_blocks: Vec<_> = state.changelog.iter_between(timestamp, index_timestamp + 1).cloned().collect();
         let mut errors = state.errors.get_errors(index_timestamp);
         let entry_cost = state.table.get_entry_cost(index_timestamp);
@@ -83,10 +62,10 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         for (error, diff) in undo_blocks.iter().flat_map(|block| block.get_errors()) {
             add_error(&mut errors, error, -diff);
         }
-        let is_cursor_ordered = !source.is_sequential() && undo_blocks.is_empty();
-        let key_hash = match &selection {
-            Selection::Keys { columns, keys } if keys.len() == 1 && !undo_blocks.is_empty() => {
-                (!columns.is_empty() && **columns == *partition.get_key_columns()).then(|| hash_key(&keys[0]))
+        let is_cursor_ordered = !cursor.is_sequential() && undo_blocks.is_empty();
+        let key_hash = match (&cursor, &selection) {
+            (Cursor::Primary { .. }, Selection::Keys { keys, .. }) if keys.len() == 1 && !undo_blocks.is_empty() => {
+                Some(hash_key(&keys[0]))
             }
             _ => None,
         };
@@ -102,7 +81,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             errors: errors.into_iter().collect(),
             undo_blocks,
             corrections: HashMap::default(),
-            source: Some(source),
+            cursor: Some(cursor),
             deferred_rows: Vec::new(),
         })
     }
@@ -115,19 +94,13 @@ impl<P: Deref<Target = Partition>> Scan<P> {
     {
         let state = self.partition.state.read();
         self.partition.pins.lock().push(self.index_timestamp);
-        let create_cursor = || Cursor::new(&state.table, &self.selection);
-        let duplicate_source = |source: &RowSource| match source {
-            RowSource::Memory(_, residency) => RowSource::Memory(create_cursor(), residency.clone()),
-            RowSource::Cold(scan) => RowSource::Cold(ColdScan::new(&state.table, scan.get_base(), &self.selection)),
-            RowSource::Changes(_, first_change) => RowSource::Changes(create_cursor(), *first_change),
-        };
         Self {
             partition: self.partition.clone(),
             selection: self.selection.clone(),
             errors: self.errors.clone(),
             undo_blocks: self.undo_blocks.clone(),
             corrections: self.corrections.clone(),
-            source: self.source.as_ref().map(duplicate_source),
+            cursor: Some(Cursor::new(&state.table, &self.selection)),
             deferred_rows: Vec::new(),
             ..*self
         }
@@ -176,22 +149,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
 
     /// Returns whether the scan visits every row of the partition, because no index applies.
     pub fn is_sequential(&self) -> bool {
-        self.source.as_ref().is_some_and(RowSource::is_sequential)
-    }
-
-    /// Returns whether its chunks may wait for the disk, so that no network thread may read them.
-    pub fn reads_files(&self) -> bool {
-        matches!(self.source, Some(RowSource::Cold(_)))
-    }
-
-    pub(crate) fn get_horizon(&self) -> Sequence {
-        self.horizon
-    }
-
-    /// Makes this unread scan of all rows return the versions from `first_change` on, and such deletions with the
-    /// multiplicity -1. The caller keeps them in memory.
-    pub(crate) fn restrict_to_changes(&mut self, first_change: Sequence) {
-        self.source = Some(RowSource::Changes(Cursor::Sequential { next_slot: 0 }, first_change));
+        self.cursor.as_ref().is_some_and(Cursor::is_sequential)
     }
 
     /// Estimates the size of the rows that the scan has copied to sort or to correct them, from a sample.
@@ -206,34 +164,25 @@ impl<P: Deref<Target = Partition>> Scan<P> {
 
     /// Returns whether every row has been returned.
     pub fn is_exhausted(&self) -> bool {
-        self.source.is_none() && self.deferred_rows.is_empty()
+        self.cursor.is_none() && self.deferred_rows.is_empty()
     }
 
     /// Returns the next chunk, which comes from at most `entry_limit` entries and has about 256 KiB at most, or `None` at the end.
-    ///
-    /// # Panics
-    ///
-    /// If a file cannot be read. Only a table has files, and needs [`Scan::try_read_chunk`].
     pub fn read_chunk(&mut self, entry_limit: usize) -> Option<RowBatch> {
-        self.try_read_chunk(entry_limit).unwrap_or_else(|error| panic!("{error}: {:?}", self.partition.get_failure()))
-    }
-
-    /// Like [`Scan::read_chunk`], but fails if a file cannot be read.
-    pub fn try_read_chunk(&mut self, entry_limit: usize) -> Result<Option<RowBatch>, ReadError> {
         let entry_limit = entry_limit.max(1);
         let mut rows = RowBatchBuilder::default();
         if !self.undo_blocks.is_empty() {
             let remaining_count = self.undo_blocks.len() - self.count_quick_blocks().max(1);
             self.undo_blocks.split_off(remaining_count).iter().for_each(|block| self.undo_block(block));
-        } else if self.source.is_some() {
-            self.read_index(entry_limit.div_ceil(self.entry_cost), &mut rows)?;
+        } else if self.cursor.is_some() {
+            self.read_index(entry_limit.div_ceil(self.entry_cost), &mut rows);
         } else if self.deferred_rows.is_empty() {
-            return Ok(None);
+            return None;
         } else {
             let start = self.deferred_rows.len().saturating_sub(entry_limit);
             self.deferred_rows.drain(start..).rev().for_each(|(_, row, count)| rows.push(&row, count));
         }
-        Ok(Some(rows.finish()))
+        Some(rows.finish())
     }
 
     fn undo_block(&mut self, block: &ChangeBlock) {
@@ -243,11 +192,11 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         block.visit_rows(self.timestamp + 1..=self.index_timestamp, key, undo_update);
     }
 
-    fn read_index(&mut self, entry_budget: usize, rows: &mut RowBatchBuilder) -> Result<(), ReadError> {
-        let Self { selection, corrections, deferred_rows, needs_sort, source: Some(source), .. } = self else {
-            return Ok(());
+    fn read_index(&mut self, entry_budget: usize, rows: &mut RowBatchBuilder) {
+        let Self { selection, corrections, deferred_rows, needs_sort, cursor: Some(cursor), .. } = self else {
+            return;
         };
-        let mut visit = |row: &RowRef, mut count: Diff| {
+        let visit = |row: &RowRef, mut count: Diff| {
             if !corrections.is_empty() {
                 count += corrections.remove(row).unwrap_or(0);
             }
@@ -257,29 +206,15 @@ impl<P: Deref<Target = Partition>> Scan<P> {
                 rows.push(row, count);
             }
         };
-        let (partition, horizon) = (&*self.partition, self.horizon);
-        let first_change = if let RowSource::Changes(_, first_change) = source { *first_change } else { 0 };
-        let is_exhausted = match source {
-            RowSource::Cold(scan) => scan.visit_rows(partition, selection, horizon, entry_budget, &mut visit)?,
-            RowSource::Memory(cursor, _) | RowSource::Changes(cursor, _) => {
-                let (table, has_deletions) = (&partition.state.read().table, first_change > 0);
-                let mut step = ReadStep {
-                    table,
-                    horizon,
-                    first_change,
-                    has_deletions,
-                    entry_budget,
-                    byte_budget: STEP_BYTES,
-                    visit,
-                };
-                cursor.advance(selection, &mut step)
-            }
-        };
+        let state = self.partition.state.read();
+        let mut step =
+            ReadStep { table: &state.table, horizon: self.horizon, entry_budget, byte_budget: STEP_BYTES, visit };
+        let is_exhausted = cursor.advance(selection, &mut step);
+        drop(state);
         if is_exhausted {
-            self.source = None;
+            self.cursor = None;
             self.prepare_deferred_rows();
         }
-        Ok(())
     }
 
     /// Adds the rows that exist at the requested time but not in the index, and sorts if needed.

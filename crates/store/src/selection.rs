@@ -55,21 +55,6 @@ pub enum ScanOrder {
 }
 
 impl KeyRange {
-    /// Returns the least key of the range, and the least one above it.
-    pub(crate) fn to_half_open_bounds(&self) -> (Key, Key) {
-        let lower = match &self.lower {
-            Bound::Unbounded => Key::EMPTY,
-            Bound::Included(lower) => lower.clone(),
-            Bound::Excluded(lower) => lower.to_prefix_end(),
-        };
-        let upper = match &self.upper {
-            Bound::Unbounded => Key::EMPTY.to_prefix_end(),
-            Bound::Included(upper) => upper.to_prefix_end(),
-            Bound::Excluded(upper) => upper.clone(),
-        };
-        (lower, upper)
-    }
-
     pub(crate) fn is_above_lower(&self, key: &Key) -> bool {
         match &self.lower {
             Bound::Unbounded => true,

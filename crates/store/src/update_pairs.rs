@@ -15,10 +15,7 @@ pub(crate) struct PairedDiff<'a> {
 }
 
 /// Iterates over `rows`. It pairs diffs only if the key is the leading columns and its bytes are equal.
-pub(crate) fn pair_diffs<'a>(
-    rows: &'a RowBatch,
-    key_columns: &[usize],
-) -> impl Iterator<Item = PairedDiff<'a>> + use<'a> {
+pub(crate) fn pair_diffs<'a>(rows: &'a RowBatch, key_columns: &[usize]) -> impl Iterator<Item = PairedDiff<'a>> {
     let key_count = key_columns.len();
     let is_key_leading = key_count > 0 && key_columns.iter().all(|column| *column < key_count);
     let mut rows = rows.iter().peekable();

@@ -8,8 +8,6 @@
 //! | 0 or 8 | The multiplicity, unless it is zero or one |
 //! | any | The row |
 //! | any | Padding, which fills a cell. A long one ends with its length |
-//!
-//! The record of a [moved row](crate::table::moved_rows) has the row's address and length after its flags.
 
 use tidemark_repr::{Diff, RowRef};
 
@@ -30,9 +28,6 @@ pub(crate) const HEADER_BYTES: usize = FLAGS_OFFSET + 1;
 const IS_DELETED: u8 = 1 << 7;
 const HAS_COUNT: u8 = 1 << 6;
 const IS_HASHED_BY_ROW: u8 = 1 << 5;
-/// The multiplicity of a deletion is never stored, so this combination is free.
-const IS_REFERENCE: u8 = IS_DELETED | HAS_COUNT;
-const REFERENCE_BYTES: usize = HEADER_BYTES + size_of::<u64>() + size_of::<u32>();
 /// The bits of the padding's length. If all are set, the last four bytes have it.
 const LONG_PADDING: u8 = IS_HASHED_BY_ROW - 1;
 /// Marks a free cell.
@@ -63,12 +58,6 @@ impl<'a> Version<'a> {
         if flags & HAS_COUNT != 0 {
             let (count_bytes, rest) = body.split_first_chunk().expect("the flags announce a multiplicity");
             (count, body) = (Diff::from_le_bytes(*count_bytes), rest);
-            if flags & IS_REFERENCE == IS_REFERENCE {
-                let length = u32::from_le_bytes(*rest.first_chunk().expect("a reference has a length")) as usize;
-                let pointer = std::ptr::with_exposed_provenance(u64::from_le_bytes(*count_bytes) as usize);
-                // SAFETY: only `encode_reference` sets these flags, and its row outlives the record.
-                (count, body) = (1, unsafe { std::slice::from_raw_parts(pointer, length) });
-            }
         }
         Self {
             slot: Slot::from_le_bytes([s0, s1, s2, s3]),
@@ -111,23 +100,6 @@ impl<'a> Version<'a> {
         bytes[SLOT_BYTES..FLAGS_OFFSET].copy_from_slice(&self.begin.to_le_bytes()[..FLAGS_OFFSET - SLOT_BYTES]);
         bytes[FLAGS_OFFSET] = if self.is_hashed_by_row { flags | IS_HASHED_BY_ROW } else { flags };
         bytes[row_offset..row_end].copy_from_slice(self.row.as_bytes());
-    }
-
-    /// Encodes a version with a multiplicity of one, without copying its row.
-    ///
-    /// # Safety
-    ///
-    /// The row must stay at its address for as long as the result or a copy of it can be decoded.
-    pub unsafe fn encode_reference(&self) -> [u8; REFERENCE_BYTES] {
-        assert_eq!(self.count, 1, "a reference has no multiplicity");
-        let (mut record, row) = ([0; REFERENCE_BYTES], self.row.as_bytes());
-        let (header, body) = record.split_at_mut(HEADER_BYTES);
-        Version { row: self.row.split_at(0).0, ..*self }.encode(header);
-        header[FLAGS_OFFSET] |= IS_REFERENCE;
-        let (address, length) = body.split_at_mut(size_of::<u64>());
-        address.copy_from_slice(&(row.as_ptr().expose_provenance() as u64).to_le_bytes());
-        length.copy_from_slice(&(row.len() as u32).to_le_bytes());
-        record
     }
 
     /// Returns the row, unless the version is a deletion.

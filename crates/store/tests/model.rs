@@ -190,18 +190,15 @@ impl Simulation {
     }
 
     fn write_upserts(&mut self) {
-        let (mut writes, is_bulk_deletion) = (Vec::new(), self.random.random_bool(0.15));
+        let mut writes = Vec::new();
         for _ in 0..self.random.random_range(0..8) {
-            let (values, is_delete) = (self.draw_values(), is_bulk_deletion || self.random.random_bool(0.3));
+            let (values, is_delete) = (self.draw_values(), self.random.random_bool(0.3));
             let key = project_values(&values, &self.key_columns);
             let old_rows = self.get_contents(self.upper).into_keys();
             let replaced = old_rows.filter(|old| project_values(old, &self.key_columns) == key);
             self.updates.extend(replaced.map(|old| (self.upper, old, -1)));
             self.updates.extend((!is_delete).then_some((self.upper, values, 1)));
             writes.push((is_delete, pack_key(&key), pack_row(values)));
-        }
-        if is_bulk_deletion {
-            return self.partition.delete_in_bulk(self.upper, &Vec::from_iter(writes.into_iter().map(|write| write.1)));
         }
         let changes = writes.iter().map(
             |(is_delete, key, row)| {

@@ -84,11 +84,6 @@ pub enum BenchCommand {
         #[command(flatten)]
         remote: RemoteOptions,
     },
-    /// Print the latencies of each second in the records of some driver processes, as JSON.
-    Timeline {
-        #[arg(required = true)]
-        records: Vec<PathBuf>,
-    },
     /// Merge the records of all driver processes, check the answers and print the figures.
     Report {
         #[arg(required = true)]
@@ -111,16 +106,12 @@ pub async fn run_bench(command: BenchCommand) -> anyhow::Result<()> {
             let record = tidemark_bench::run_workload(&target, &profile, &run, &processes).await?;
             path.map_or_else(|| print_report(&record, &output), |path| record.save(&path))
         }
-        BenchCommand::Report { records, output } => print_report(&merge_records(&records)?, &output),
-        BenchCommand::Timeline { records } => {
-            Ok(serde_json::to_writer(std::io::stdout(), &Report::build_timeline(&merge_records(&records)?))?)
+        BenchCommand::Report { records, output } => {
+            let mut merged = RunRecord::load(&records[0])?;
+            records[1..].iter().try_for_each(|path| merged.merge(RunRecord::load(path)?))?;
+            print_report(&merged, &output)
         }
     }
-}
-
-fn merge_records(paths: &[PathBuf]) -> anyhow::Result<RunRecord> {
-    let mut merged = RunRecord::load(&paths[0])?;
-    paths[1..].iter().try_for_each(|path| merged.merge(RunRecord::load(path)?)).map(|()| merged)
 }
 
 /// Starts a temporary local cluster and runs a whole benchmark on it.

@@ -2,12 +2,9 @@
 
 use comfy_table::{Table, presets};
 use tidemark_catalog::metadata::Metadata;
-use tidemark_client::{ClusterView, ControlClient, PeekClient};
 use tidemark_protocol::backpressure::ThrottleDescription;
 use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::operation::{OperationDescription, Subject};
-use tidemark_query::FailureFinder;
-use tidemark_runtime::Network;
 
 use crate::deployment::TargetOptions;
 use crate::lag;
@@ -15,26 +12,17 @@ use crate::witnesses::{describe_wait, format_names};
 
 /// The number of lagging views, of operations and of holds that are listed.
 const MAX_LISTED_ROWS: usize = 10;
-/// An error can quote a whole document.
-const MAX_MESSAGE_LENGTH: usize = 100;
 
-/// Prints the witnesses, the nodes, the failing and the lagging views, the throttled tables, the operations and the oldest holds.
+/// Prints the witnesses, the nodes, the lagging views, the throttled tables, the operations and the oldest holds.
 pub async fn print_status(target: TargetOptions) -> anyhow::Result<()> {
-    let (network, control) = target.connect().await?;
+    let (_, control) = target.connect().await?;
     let description = control.describe_cluster().await?;
     let metadata = control.get_metadata();
-    println!(
-        "Read timestamp {}, {} materialized views",
-        description.published,
-        metadata.catalog.list_items().filter_map(|item| item.as_materialized_view()).count()
-    );
+    println!("Read timestamp {}, {} materialized views", description.published, metadata.layouts.len());
     println!("{}", crate::versions::describe_versions(&metadata));
     print_witnesses(&metadata, &description);
     let node_header = ["name", "role", "cluster", "status", "address", "replicas", "memory", "leads"];
     print_table("Nodes", &node_header, list_nodes(&metadata, &description));
-
-    let failures = list_failures(&network, &control).await?;
-    print_first_rows("Failing views", &["name", "error", "cause"], failures);
 
     let lagging = lag::find_lags(&control, &metadata).into_iter().filter_map(|(id, lag)| {
         let name = metadata.catalog.get_item(id)?.name.to_string();
@@ -67,26 +55,6 @@ pub async fn print_status(target: TargetOptions) -> anyhow::Result<()> {
         print_oldest(title, &["owner", "kind", "age"], holds.collect());
     }
     Ok(())
-}
-
-/// Lists the views in which an error arises, followed by those that read them.
-async fn list_failures(network: &Network, control: &ControlClient) -> anyhow::Result<Vec<Vec<String>>> {
-    let (views, catalog) = (control.fetch_view_statistics().await?, control.get_metadata().catalog.clone());
-    let finder = FailureFinder::new(PeekClient::new(ClusterView::new(network, control)), control.clone());
-    let (mut origins, mut readers) = (Vec::new(), Vec::new());
-    for (id, statistics) in &views {
-        let Some((view, error)) = catalog.get_item(*id).zip(statistics.error.as_ref()) else { continue };
-        let origin = tidemark_frontend::find_failure_origin(&catalog, &views, view);
-        let (cause, rows) = match origin.id == view.id {
-            true if origins.len() < MAX_LISTED_ROWS => {
-                (finder.describe_failure(view, error, 0, |_| true).await, &mut origins)
-            }
-            true => (String::new(), &mut origins),
-            false => (format!("Materialized view {} fails.", origin.name), &mut readers),
-        };
-        rows.push(vec![view.name.to_string(), error.message.chars().take(MAX_MESSAGE_LENGTH).collect(), cause]);
-    }
-    Ok([origins, readers].concat())
 }
 
 fn print_witnesses(Metadata { witnesses, .. }: &Metadata, description: &ClusterDescription) {
@@ -131,7 +99,7 @@ fn format_throttle(metadata: &Metadata, throttle: &ThrottleDescription) -> Optio
 fn format_operation(metadata: &Metadata, operation: &OperationDescription) -> Option<Vec<String>> {
     let name = match operation.subject {
         Subject::Log(log) => format!("log-{log}"),
-        Subject::View(id, _) | Subject::Table(id) => metadata.catalog.get_item(id)?.name.to_string(),
+        Subject::View(view, _) => metadata.catalog.get_item(view)?.name.to_string(),
     };
     let state = operation.wait.map_or("running".into(), |(reason, node)| {
         let location = node.and_then(|node| metadata.get_node(node)).map(|node| format!(" on {}", node.name));

@@ -13,7 +13,7 @@ fn start_servers() -> (TestCluster, ScratchPostgres, Endpoints) {
 #[ignore = "needs PostgreSQL's initdb and postgres programs"]
 async fn random_queries_and_changes_match_postgres() {
     let (_cluster, _postgres, endpoints) = start_servers();
-    let config = random::Config { first_seed: 0, seed_count: 17, concurrency: 2, partition_views: false };
+    let config = random::Config { first_seed: 0, seed_count: 12, concurrency: 2, partition_views: false };
     let report = random::run_suite(&endpoints, &config).await.unwrap();
     assert!(report.differences.is_empty(), "{report}");
     assert!(report.nonempty_count > 1000 && report.view_read_count > 1000, "{report}");
@@ -23,7 +23,7 @@ async fn random_queries_and_changes_match_postgres() {
 #[ignore = "needs PostgreSQL's initdb and postgres programs"]
 async fn random_partitioned_views_match_postgres_and_unpartitioned_views() {
     let (_cluster, _postgres, endpoints) = start_servers();
-    let config = random::Config { first_seed: 100, seed_count: 6, concurrency: 2, partition_views: true };
+    let config = random::Config { first_seed: 100, seed_count: 4, concurrency: 2, partition_views: true };
     let report = random::run_suite(&endpoints, &config).await.unwrap();
     assert!(report.differences.is_empty() && report.view_read_count > 300, "{report}");
 }

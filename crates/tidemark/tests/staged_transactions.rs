@@ -35,7 +35,7 @@ async fn copy_scans(client: &Client, ids: impl Iterator<Item = i32>) -> Result<u
 }
 
 #[tokio::test]
-async fn writes_may_exceed_the_memory_of_their_frontend() {
+async fn a_copy_an_insert_and_a_delete_may_exceed_the_memory_of_their_frontend() {
     let flags =
         ["--ingest-workers=1", "--set=frontend.write-buffer-bytes=1000000", "--set=frontend.max-memory-bytes=16000000"];
     let (_cluster, client) = start_cluster(&flags).await;
@@ -46,48 +46,8 @@ async fn writes_may_exceed_the_memory_of_their_frontend() {
     assert_eq!(crate::common::query_error(&client, repeating_insert).await.0, "23505");
     query_rows(&client, "INSERT INTO scans SELECT -id, note FROM scans").await;
     assert_eq!(query_rows(&client, "TABLE totals").await, ["40000|0"]);
-    query_rows(
-        &client,
-        "CREATE TABLE copies AS SELECT * FROM scans WHERE id > 0; UPDATE scans SET note = upper(note) WHERE id < 0",
-    )
-    .await;
-    let sql = "SELECT count(*), sum(id) FROM copies; SELECT count(*), sum(id) FROM scans WHERE note LIKE 'N%'";
-    assert_eq!(query_rows(&client, sql).await, ["20000|200010000", "20000|-200010000"]);
     query_rows(&client, "DELETE FROM scans WHERE id <> 7").await;
     assert_eq!(query_rows(&client, "TABLE totals").await, ["1|7"]);
-}
-
-#[tokio::test]
-async fn the_keys_of_a_streamed_update_are_checked_for_the_whole_statement() {
-    let (_cluster, client) = start_with_small_buffer().await;
-    copy_scans(&client, 1..=2000).await.unwrap();
-    for sql in [
-        "UPDATE scans SET id = id + 1 WHERE id < 2000",
-        "UPDATE scans SET id = least(id + 1, 2000)",
-        "UPDATE scans SET id = 5000 + id % 1999",
-    ] {
-        assert_eq!(crate::common::query_error(&client, sql).await.0, "23505", "{sql}");
-    }
-    assert_eq!(client.execute("UPDATE scans SET id = 2002 - id, note = id", &[]).await.unwrap(), 2000);
-    let sql = "TABLE totals; SELECT count(*) FROM scans WHERE id + note::int = 2002";
-    assert_eq!(query_rows(&client, sql).await, ["2000|2003000", "2000"]);
-}
-
-#[tokio::test]
-async fn a_large_write_sees_the_changes_of_its_transaction() {
-    let (_cluster, client) = start_with_small_buffer().await;
-    copy_scans(&client, 1..=2000).await.unwrap();
-    query_rows(&client, "CREATE MATERIALIZED VIEW notes AS TABLE scans").await;
-    for (change, input, expected) in [
-        ("DELETE FROM scans WHERE id = 1", "notes", "1999"),
-        ("CREATE OR REPLACE MATERIALIZED VIEW notes AS SELECT * FROM scans WHERE id > 2", "notes", "1998"),
-        ("ALTER TABLE scans ADD dock int DEFAULT 3", "scans WHERE id > dock", "1997"),
-    ] {
-        let sql = format!(
-            "BEGIN; {change}; CREATE TABLE copies AS SELECT * FROM {input}; SELECT count(*) FROM copies; ROLLBACK"
-        );
-        assert_eq!(query_rows(&client, &sql).await, [expected], "{change}");
-    }
 }
 
 #[tokio::test]
@@ -148,28 +108,4 @@ async fn a_copy_is_atomic_although_ingest_workers_die_while_it_is_staged() {
     }
     assert_eq!(copy.await.unwrap(), Ok(60_000));
     wait_until_rows(&reader, "TABLE totals", &["60000|1800030000"]).await;
-}
-
-#[tokio::test]
-async fn a_replica_replays_its_log_if_the_file_of_a_stage_is_damaged() {
-    use std::os::unix::fs::FileExt;
-    let flags = ["--ingest-workers=1", "--set=frontend.write-buffer-bytes=4096", "--set=ingest.max-uncut-bytes=16384"];
-    let (cluster, client) = start_cluster(&flags).await;
-    let (descriptors, mut damage_count) = (format!("/proc/{}/fd", cluster.get_node("ingest-0").pid), 0);
-    let copy = tokio::spawn(async move { copy_scans(&client, 1..=20_000).await });
-    while !copy.is_finished() {
-        for path in std::fs::read_dir(&descriptors).unwrap().flatten().map(|entry| entry.path()) {
-            let is_spill_file = path.read_link().is_ok_and(|target| {
-                target.to_string_lossy().ends_with("(deleted)")
-                    && target.parent().is_some_and(|parent| parent.ends_with("ingest-0"))
-            });
-            if damage_count == 0 && is_spill_file && path.metadata().is_ok_and(|metadata| metadata.len() > 8192) {
-                let file = std::fs::OpenOptions::new().write(true).open(path);
-                damage_count += usize::from(file.and_then(|file| file.write_all_at(b"damage", 10)).is_ok());
-            }
-        }
-        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
-    }
-    assert_eq!((copy.await.unwrap(), damage_count), (Ok(20_000), 1));
-    wait_until_rows(&cluster.connect(0).await, "TABLE totals", &["20000|200010000"]).await;
 }

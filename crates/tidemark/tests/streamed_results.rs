@@ -92,21 +92,7 @@ async fn a_limit_ends_the_scan_of_a_join() {
     let (cluster, client) = start_small().await;
     let sql = "SELECT 'site' || l.dock = d.site FROM loads l JOIN docks d ON d.id = l.dock WHERE l.id < 15000 LIMIT 3";
     assert_eq!(query_rows(&client, sql).await, ["t"; 3]);
-    // Only this one has no match in a short prefix, and needs a paged scan.
-    let sql = "SELECT l.id >= 15000 FROM loads l JOIN docks d ON d.id = l.id - 15000 WHERE l.id < 16000 LIMIT 1";
-    assert_eq!(query_rows(&client, sql).await, ["t"]);
     assert_eq!(cluster.get_node("frontend-0").fetch_metric("tidemark_paged_scans_total").await, 1.0);
-}
-
-#[tokio::test]
-async fn unordered_pages_of_a_join_do_not_overlap() {
-    let (_cluster, client) = start_small().await;
-    let mut ids = std::collections::BTreeSet::new();
-    for offset in (0..100).step_by(10) {
-        let sql = format!("SELECT l.id FROM loads l JOIN docks d ON d.id = l.dock + 5 LIMIT 10 OFFSET {offset}");
-        ids.extend(query_rows(&client, &sql).await);
-    }
-    assert_eq!(ids.len(), 100);
 }
 
 #[tokio::test]
@@ -199,10 +185,7 @@ async fn a_large_snapshot_precedes_the_changes_during_its_delivery() {
 
 #[tokio::test]
 async fn idle_cursors_share_a_limit_on_the_rows_that_a_worker_copies() {
-    // Fewer than 32 copies fit. With more, the worker releases paused scans after 5 s, and a slow run never reaches the limit.
-    let memory_flag = "--set=ingest.memory-limit-bytes=1600000000";
-    let cluster =
-        TestCluster::start(&["--coordinators=1", "--frontends=1", "--clusters=1", "--ingest-workers=1", memory_flag]);
+    let cluster = TestCluster::start(&["--coordinators=1", "--frontends=1", "--clusters=1", "--ingest-workers=1"]);
     let client = cluster.connect(0).await;
     for sql in [
         "CREATE TABLE notes (id int PRIMARY KEY, due int, note text) PARTITION BY HASH (id) PARTITIONS 1",
@@ -225,6 +208,5 @@ async fn idle_cursors_share_a_limit_on_the_rows_that_a_worker_copies() {
         assert!(start.elapsed() < Duration::from_secs(60), "80 copies were accepted");
     };
     assert_eq!(error.code().map(|code| code.code()), Some("53200"), "{error:?}");
-    assert!(error.as_db_error().unwrap().message().contains("the streamed scans"), "{error:?}");
     assert_eq!(query_rows(&client, &query).await.len(), 2000);
 }

@@ -70,12 +70,6 @@ impl<Dependencies> CutBuilder<Dependencies> {
         self.heads.retain(|_, (node, _)| *node != reporter);
     }
 
-    /// Forgets the logs that `is_removed` selects, so that no cut names them. The decisions that need one expire.
-    pub fn discard_logs(&mut self, is_removed: impl Fn(LogId) -> bool) {
-        self.heads.retain(|log, _| !is_removed(*log));
-        self.positions.retain(|log, _| !is_removed(*log));
-    }
-
     /// Queues `decision` until a cut commits it or it expires.
     pub fn record_decision(&mut self, decision: CommitDecision<Dependencies>) {
         if self.decisions.len() < MAX_PENDING_DECISIONS {

@@ -189,9 +189,6 @@ impl Lineage {
         }
         if order == Ordering::Greater {
             self.clone_from(offered);
-        } else if let Some(epoch) = offered.get_epoch() {
-            // A leader that resumes its term waits until the witnesses have stored this cut, even if it changes nothing.
-            self.raise_last_cut(epoch, offered.get_last_cut());
         }
         Ok(order != Ordering::Less)
     }
@@ -222,19 +219,6 @@ mod tests {
             histories.push((lineage, cuts));
         }
         histories
-    }
-
-    #[test]
-    fn a_lineage_of_the_same_epoch_raises_the_last_cut() {
-        let mut earlier = Lineage::default();
-        earlier.enter_epoch(1);
-        earlier.record_cut(0, 10).unwrap();
-        let (mut own, mut later) = (earlier.clone(), earlier.clone());
-        later.record_cut(10, 20).unwrap();
-        for offered in [later, earlier] {
-            assert!(own.adopt_lineage(&offered).unwrap());
-            assert_eq!(own.get_last_cut(), 20);
-        }
     }
 
     #[test]

@@ -25,10 +25,6 @@ const THROTTLED_INTERVAL_COUNT: u64 = 20;
 const MAX_INTERVAL_MS: u64 = MAX_LAG_BOUND_MS / OUTLIER_FACTOR;
 /// A log replica spends about 25 microseconds per cut on each worker that follows it. This keeps that to a tenth.
 const INTERVAL_PER_WORKER_US: u64 = 250;
-/// A view with input costs about 50 microseconds per cut, whatever its rows. This keeps that to an eighth of a core per worker.
-const INTERVAL_PER_ACTIVE_VIEW_US: u64 = 400;
-/// Active views lengthen the tick at most by this factor, so they add at most one tick to a write's wait for its cut.
-const MAX_ACTIVE_TICK_FACTOR: u64 = 2;
 
 /// Holds committed cuts back until one lane has passed them, or until they are older than the lag bound.
 ///
@@ -137,10 +133,8 @@ pub struct CutSchedule {
     min_tick_ms: u64,
     /// The least interval between cuts under load.
     tick_ms: u64,
-    /// The longest one, apart from `active_tick_ms`.
+    /// The longest one.
     interval_ms: u64,
-    /// Replaces both where it is longer. No timeout depends on it, since they all allow for the idle tick.
-    active_tick_ms: u64,
     idle_tick_ms: u64,
     last_work_ms: u64,
     last_cut_ms: u64,
@@ -156,7 +150,6 @@ impl CutSchedule {
             min_tick_ms: tick_ms,
             tick_ms,
             interval_ms: tick_ms,
-            active_tick_ms: 0,
             idle_tick_ms,
             last_work_ms: 0,
             last_cut_ms: 0,
@@ -166,7 +159,7 @@ impl CutSchedule {
         }
     }
 
-    /// Returns the interval between cuts of which timeouts are multiples.
+    /// Returns the longest interval between cuts under load.
     pub fn get_interval_ms(&self) -> u64 {
         self.interval_ms
     }
@@ -180,16 +173,6 @@ impl CutSchedule {
             .map(|interval_us| (interval_us / 1000).min(MAX_INTERVAL_MS).max(self.min_tick_ms));
     }
 
-    /// Lengthens the tick for workers that have a mean of `view_count` views with steady input.
-    pub fn set_active_view_count(&mut self, view_count: usize) {
-        let tick_ms = view_count as u64 * INTERVAL_PER_ACTIVE_VIEW_US / 1000;
-        self.active_tick_ms = tick_ms.min(MAX_ACTIVE_TICK_FACTOR * self.min_tick_ms);
-    }
-
-    fn get_next_tick_ms(&self) -> u64 {
-        self.last_cut_ms + self.tick_ms.max(self.active_tick_ms)
-    }
-
     /// Notes that a write or a metadata change waits for the next cut.
     pub fn record_work(&mut self, now_ms: u64) {
         if self.unpublished_write.is_some() {
@@ -201,7 +184,7 @@ impl CutSchedule {
     /// Notes that a cut at `timestamp` was proposed with all pending work.
     pub fn record_cut(&mut self, timestamp: Timestamp, now_ms: u64) {
         // A timer that fires late must not stretch the tick.
-        let tick_ms = self.get_next_tick_ms();
+        let tick_ms = self.last_cut_ms + self.tick_ms;
         self.last_cut_ms = if (tick_ms..tick_ms + 3).contains(&now_ms) { tick_ms } else { now_ms };
         if std::mem::take(&mut self.has_pending_work) {
             self.unpublished_write = Some(timestamp);
@@ -218,10 +201,9 @@ impl CutSchedule {
     pub fn get_deadline_ms(&self) -> u64 {
         if !self.has_pending_work {
             let is_idle = self.last_cut_ms >= self.last_work_ms + IDLE_DELAY_MS;
-            let interval_ms = self.interval_ms.max(if is_idle { self.idle_tick_ms } else { 0 });
-            return self.get_next_tick_ms().max(self.last_cut_ms + interval_ms);
+            return self.last_cut_ms + self.get_interval_ms().max(if is_idle { self.idle_tick_ms } else { 0 });
         }
-        (self.last_cut_ms + MIN_CUT_STEP_MS).max(self.busy_until_ms).min(self.get_next_tick_ms())
+        (self.last_cut_ms + MIN_CUT_STEP_MS).max(self.busy_until_ms).min(self.last_cut_ms + self.tick_ms)
     }
 }
 
@@ -277,22 +259,6 @@ mod tests {
             (without_work_ms, schedule.get_deadline_ms())
         });
         assert_eq!(deadlines_ms, [(10, 10), (20, 20), (60, 10), (125, 125)]);
-    }
-
-    #[test]
-    fn active_views_at_most_double_the_tick_and_delay_no_lone_write() {
-        for (view_count, expected_tick_ms) in [(0, 10), (25, 10), (38, 15), (5_000, 20)] {
-            let mut schedule = CutSchedule::new(10, 40);
-            schedule.set_active_view_count(view_count);
-            schedule.record_cut(1000, 100);
-            schedule.record_publication(1001);
-            assert_eq!(schedule.get_deadline_ms(), 100 + expected_tick_ms);
-            schedule.record_work(101);
-            assert_eq!(schedule.get_deadline_ms(), 102);
-            schedule.record_cut(1002, 102);
-            schedule.record_work(103);
-            assert_eq!((schedule.get_deadline_ms(), schedule.get_interval_ms()), (102 + expected_tick_ms, 10));
-        }
     }
 
     #[test]

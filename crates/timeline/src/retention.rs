@@ -40,10 +40,6 @@ pub trait CollectionGraph {
     fn find_restore_timestamp(&self, collection: CollectionId) -> Option<Timestamp>;
     /// Lists the direct inputs of `collection`. Those of its former and staged definitions count, and can form cycles.
     fn list_inputs(&self, collection: CollectionId) -> impl Iterator<Item = CollectionId>;
-    /// Lists the tables that are being copied, each with the time of the copied snapshot.
-    fn list_copied_tables(&self) -> impl Iterator<Item = (CollectionId, Timestamp)> {
-        std::iter::empty()
-    }
     /// Lists the placed views, each with the replicas of all its partitions.
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)>;
     /// Lists the partitions of all tables, each with its replicas.
@@ -215,9 +211,6 @@ impl RetentionPolicy {
             if (inputs.is_archive_full)(collection) {
                 add_hold(HoldKind::FullArchive, collection, archived);
             }
-        }
-        for (table, since) in inputs.graph.list_copied_tables() {
-            add_hold(HoldKind::Input, table, since.min(inputs.published.get_timestamp()));
         }
         let outage_sinces = self.outages.find_sinces(self.list_subscribed().copied(), inputs.graph);
         for &collection in self.list_subscribed() {

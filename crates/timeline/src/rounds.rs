@@ -5,10 +5,6 @@
 //! ones. Every request carries the highest value that the node knows, which makes a publication and a read the same.
 //!
 //! The node's peeks leave with the rounds too. So it sends each peer a few packets per round trip, whatever its load.
-//!
-//! Within one machine, a request costs more CPU time than it can save latency. Frequent rounds there ask only the
-//! registers that answered the last one first. That equals a loss of the other requests, so it is safe. If one of those
-//! registers stalls, the next round overlaps this one, asks all of them, and answers its callers too.
 
 use std::collections::VecDeque;
 
@@ -22,17 +18,11 @@ const RESEND_ROUND_TRIP_COUNT: u64 = 4;
 const MAX_ROUNDS_IN_FLIGHT: usize = (RESEND_ROUND_TRIP_COUNT * 100 / ROUND_GAP_PERCENT) as usize;
 /// Each sample moves the estimate of the median by this fraction, so that an outlier hardly counts.
 const ESTIMATE_STEP_DIVISOR: u64 = 16;
-/// With a longer round trip, the fastest majority varies too much for a round to skip a register.
-const MAX_LOCAL_ROUND_TRIP_US: u64 = 300;
-/// A round skips registers only if it follows the previous one within this time, so that another is likely to follow soon.
-const MAX_FREQUENT_GAP_US: u64 = 3_000;
-/// One of this many rounds asks all registers, to find the fastest ones again.
-const FULL_ROUND_INTERVAL: u64 = 32;
 
 /// What the owner of [`OracleRounds`] does next.
 #[derive(Debug, PartialEq, Eq)]
 pub enum RoundAction<Caller> {
-    /// Ask the [selected](OracleRounds::is_register_selected) registers to rise to `value`, and record the replies under `round`.
+    /// Ask every register to rise to `value`, and record the replies under `round`.
     SendRequests {
         /// The number of the round.
         round: u64,
@@ -63,10 +53,6 @@ pub struct OracleRounds<Caller> {
     has_waiting_peeks: bool,
     last_start_us: u64,
     round_trip_us: u64,
-    /// One bit for each register that the last completed round did not need.
-    slow_registers: u64,
-    /// Those to which the latest [`RoundAction::SendRequests`] does not apply.
-    skipped_registers: u64,
 }
 
 impl<Caller> OracleRounds<Caller> {
@@ -81,8 +67,6 @@ impl<Caller> OracleRounds<Caller> {
             has_waiting_peeks: false,
             last_start_us: 0,
             round_trip_us: 0,
-            slow_registers: 0,
-            skipped_registers: 0,
         }
     }
 
@@ -133,35 +117,14 @@ impl<Caller> OracleRounds<Caller> {
 
     /// Starts a round. The owner also sends the waiting peeks.
     pub fn start_round(&mut self, now_us: u64) -> Option<RoundAction<Caller>> {
-        let is_frequent = now_us <= self.last_start_us + MAX_FREQUENT_GAP_US;
         (self.last_start_us, self.has_waiting_peeks) = (now_us, false);
         if !self.can_ask_registers() {
             return None;
         }
         self.round_number += 1;
-        let may_skip = is_frequent
-            && self.rounds.is_empty()
-            && self.round_trip_us <= MAX_LOCAL_ROUND_TRIP_US
-            && !self.round_number.is_multiple_of(FULL_ROUND_INTERVAL);
-        self.skipped_registers = if may_skip { self.slow_registers } else { 0 };
         let (quorum, callers) = (QuorumRound::new(self.register_count), std::mem::take(&mut self.waiting));
         self.rounds.push_back(Round { number: self.round_number, started_us: now_us, quorum, callers });
         Some(RoundAction::SendRequests { round: self.round_number, value: self.highest })
-    }
-
-    /// Returns whether the latest [`RoundAction::SendRequests`] applies to `register`.
-    pub fn is_register_selected(&self, register: usize) -> bool {
-        self.skipped_registers >> register & 1 == 0
-    }
-
-    /// Returns whether no round is in flight, and nothing waits for one.
-    pub fn is_idle(&self) -> bool {
-        self.rounds.is_empty() && self.waiting.is_empty() && !self.has_waiting_peeks
-    }
-
-    fn ask_all_registers(&mut self, round: u64, value: OracleValue) -> RoundAction<Caller> {
-        self.skipped_registers = 0;
-        RoundAction::SendRequests { round, value }
     }
 
     /// Records that `register` held `value` in the round `number`. Its reply counts together only with those of the
@@ -182,10 +145,8 @@ impl<Caller> OracleRounds<Caller> {
         let duration_us = now_us.saturating_sub(*started_us);
         match quorum.record_reply(register, value) {
             QuorumStep::Wait => None,
-            QuorumStep::WriteBack(value) => Some(self.ask_all_registers(number, value)),
+            QuorumStep::WriteBack(value) => Some(RoundAction::SendRequests { round: number, value }),
             QuorumStep::Done(value) => {
-                let all_registers = (1 << self.register_count) - 1;
-                self.slow_registers = quorum.list_responders().fold(all_registers, |mask, index| mask & !(1 << index));
                 // The least step is a round trip within one machine.
                 let step_us = (self.round_trip_us / ESTIMATE_STEP_DIVISOR).max(50);
                 self.round_trip_us =
@@ -226,7 +187,7 @@ impl<Caller> OracleRounds<Caller> {
         }
         self.rounds.iter_mut().for_each(|round| round.callers.retain(&is_waiting));
         self.waiting.retain(is_waiting);
-        Some(self.ask_all_registers(self.round_number, self.highest))
+        Some(RoundAction::SendRequests { round: self.round_number, value: self.highest })
     }
 }
 
@@ -265,38 +226,6 @@ mod tests {
         rounds.discard_replies(1);
         assert_eq!(rounds.record_reply((1, 0), build_value(10), |_| true, 0), None);
         assert!(rounds.record_reply((1, 1), build_value(10), |_| true, 0).is_some());
-    }
-
-    #[test]
-    fn only_a_frequent_local_round_skips_the_slowest_register_and_only_until_it_needs_it() {
-        let list_selected = |rounds: &OracleRounds<u32>| [0, 1, 2].map(|index| rounds.is_register_selected(index));
-        let start_after_rounds = |round_trip_us, gap_us| {
-            let mut rounds = OracleRounds::new(3);
-            for number in 1..=10 {
-                start_round(&mut rounds, 1, 0);
-                rounds.record_reply((number, 0), build_value(10), |_| true, round_trip_us);
-                assert!(rounds.record_reply((number, 2), build_value(10), |_| true, round_trip_us).is_some());
-            }
-            assert!(rounds.is_idle());
-            start_round(&mut rounds, 1, gap_us);
-            rounds
-        };
-        assert_eq!(list_selected(&start_after_rounds(100, 1_000)), [true, false, true]);
-        assert_eq!(list_selected(&start_after_rounds(100, 5_000)), [true; 3]);
-        assert_eq!(list_selected(&start_after_rounds(500, 1_000)), [true; 3]);
-        let events: [fn(&mut OracleRounds<u32>); 3] = [
-            |rounds| start_round(rounds, 2, 2_000),
-            |rounds| assert!(rounds.resend_overdue_round(|_| true, 50_000).is_some()),
-            |rounds| {
-                rounds.record_reply((11, 0), build_value(10), |_| true, 1_100);
-                rounds.record_reply((11, 2), build_value(20), |_| true, 1_100);
-            },
-        ];
-        for apply_event in events {
-            let mut rounds = start_after_rounds(100, 1_000);
-            apply_event(&mut rounds);
-            assert_eq!(list_selected(&rounds), [true; 3]);
-        }
     }
 
     #[test]

@@ -235,7 +235,6 @@ impl Catalog {
             && let ItemKind::MaterializedView(view) = &mut Arc::make_mut(item).kind
         {
             view.plan.clone_from(&current.plan);
-            view.dataflow_plan.clone_from(&current.dataflow_plan);
             view.key_columns.clone_from(&current.key_columns);
             view.is_temporal = current.is_temporal;
         }

@@ -221,14 +221,9 @@ impl Cluster {
                 vec![
                     format!("--clock-offset-file={}", self.get_clock_path(node).display()),
                     "--default-history=3s".into(),
-                    "--min-shared-view-bytes=0".into(),
                 ]
             }
-            "ingest" => {
-                // Of three workers, one has nearly all rows only in files, one has some, and one has none.
-                let memory_flag = format!("--table-memory-bytes={}", [0, 100_000, 1_u64 << 40][node % 3]);
-                vec!["--checkpoint-bytes=16384".into(), memory_flag, "--threads=2".into()]
-            }
+            "ingest" => vec!["--checkpoint-bytes=16384".into(), "--threads=2".into()],
             "frontend" => vec![format!("--sql-listen={}", get_listen_address(SQL_PORT)), "--threads=2".into()],
             "serving" => vec!["--threads=1".into()],
             _ if self.topology.list_replicated_workers().contains(&node) => {

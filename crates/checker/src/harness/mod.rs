@@ -150,11 +150,10 @@ impl Run {
     async fn run_step(&mut self, step: &Step, settle_time: Duration) -> anyhow::Result<()> {
         let (mut injections, mut nodes) = (Vec::new(), Vec::new());
         for fault in step {
-            let is_repartition = matches!(fault.kind, FaultKind::Repartition | FaultKind::TableRepartition);
-            let excluded = if is_repartition { &[] } else { nodes.as_slice() };
+            let excluded = if fault.kind == FaultKind::Repartition { &[] } else { nodes.as_slice() };
             let node = choose_node(&self.cluster, fault.target, excluded, &mut self.random).await?;
             nodes.push(node);
-            if !is_repartition && !matches!(fault.kind, FaultKind::NoFault | FaultKind::Restore) {
+            if !matches!(fault.kind, FaultKind::NoFault | FaultKind::Repartition | FaultKind::Restore) {
                 self.workload.record_fault();
             }
             self.log_event(format_args!("{fault:?} on {}", self.cluster.topology.get_node_name(node)))?;

@@ -160,14 +160,9 @@ pub enum FaultKind {
     KillOtherServingWorkers,
     /// All serving workers are killed, and restarted once every session has succeeded without them.
     KillAllServingWorkers,
-    /// An ingest worker is down while logs are removed with their table, and their successors are created.
-    LogRemoval,
     /// Every view gets another number of partitions. It acts on no node, and only [`add_repartitioning`] schedules it.
     #[value(skip)]
     Repartition,
-    /// The same for two tables.
-    #[value(skip)]
-    TableRepartition,
     /// Every machine loses power at once. Only the simulator has this fault and those below.
     #[value(skip)]
     ClusterPowerLoss,
@@ -299,7 +294,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     add_types(&[RestartWithoutVoter, DuplicateWithoutVoter], &Target::ALL[..2]);
     add_types(&[QuorumLoss], &[Target::CoordinatorFollower]);
     add_types(&[RestartWithoutPeer, RollbackWithoutPeer], &[Target::Ingest]);
-    add_types(&[WitnessReplacement, ZoneLoss, LogRemoval], &[Target::Ingest]);
+    add_types(&[WitnessReplacement, ZoneLoss], &[Target::Ingest]);
     add_types(
         &[RollbackWithoutWitnesses, RollbackWithEmptyWitness, RollbackWithPausedFrontend],
         &[Target::CoordinatorLeader],
@@ -349,16 +344,11 @@ pub fn generate_complete_schedule(seed: u64) -> Vec<Step> {
     steps
 }
 
-/// Returns `steps` after a step that partitions the views, with a repartitioning of tables or views during each one.
+/// Returns `steps` after a step that partitions the views, with a repartitioning during every second one.
 pub fn add_repartitioning(mut steps: Vec<Step>) -> Vec<Step> {
     let fault = Fault { kind: FaultKind::Repartition, target: Target::Frontend, duration: Duration::ZERO };
     steps.insert(0, Vec::new());
     steps.iter_mut().step_by(2).for_each(|step| step.push(fault));
-    steps
-        .iter_mut()
-        .skip(1)
-        .step_by(2)
-        .for_each(|step| step.push(Fault { kind: FaultKind::TableRepartition, ..fault }));
     steps
 }
 

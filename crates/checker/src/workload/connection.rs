@@ -187,22 +187,11 @@ impl Frontends {
 
     /// Connects to the frontend `index`, modulo their count.
     pub async fn connect(&self, index: usize, search_path: &str, timeout: Duration) -> Result<Connection, Failure> {
-        self.connect_within(CONNECT_TIMEOUT, index, search_path, timeout).await
-    }
-
-    /// Like [`Self::connect`], with another `connect_timeout`.
-    pub async fn connect_within(
-        &self,
-        connect_timeout: Duration,
-        index: usize,
-        search_path: &str,
-        timeout: Duration,
-    ) -> Result<Connection, Failure> {
         let mut config = self.configs[index % self.configs.len()].clone();
         config.options(format!("-c search_path={search_path} -c statement_timeout={}", timeout.as_millis()));
         let timeout = timeout + RESPONSE_MARGIN;
         let Some(dialer) = &self.dialer else {
-            let (client, driver) = await_response(connect_timeout, config.connect(self.tls.clone())).await?;
+            let (client, driver) = await_response(CONNECT_TIMEOUT, config.connect(self.tls.clone())).await?;
             return Ok(Connection { client, driver: tokio::spawn(driver).abort_handle(), timeout });
         };
         let dial = async {
@@ -212,7 +201,7 @@ impl Frontends {
         let socket =
             dial.await.map_err(|error| Failure::new(Failure::NO_RESPONSE, format!("cannot connect: {error}")))?;
         let (client, driver) =
-            await_response(connect_timeout, config.connect_raw(socket, tokio_postgres::NoTls)).await?;
+            await_response(CONNECT_TIMEOUT, config.connect_raw(socket, tokio_postgres::NoTls)).await?;
         Ok(Connection { client, driver: tokio::spawn(driver).abort_handle(), timeout })
     }
 }

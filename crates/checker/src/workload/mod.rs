@@ -11,13 +11,11 @@ mod outdated_plans;
 mod plan_reuser;
 mod reader;
 mod redefiner;
-mod renewer;
 mod report;
 mod restored;
 mod retained;
 pub(crate) mod schema;
 mod session;
-mod sharer;
 mod source_reader;
 mod subscriber;
 mod transactor;
@@ -89,7 +87,6 @@ impl Recorder {
 pub struct Workload {
     recorder: Arc<Recorder>,
     sessions: JoinSet<()>,
-    table_move_count: std::sync::atomic::AtomicUsize,
 }
 
 impl Workload {
@@ -133,7 +130,7 @@ impl Workload {
         });
         let sessions = activities.into_iter().enumerate();
         let sessions = sessions.map(|(index, item)| Session::new(index, seed, recorder.clone()).run_activity(item.0));
-        let workload = Self { sessions: sessions.collect(), recorder, table_move_count: 0.into() };
+        let workload = Self { sessions: sessions.collect(), recorder };
         workload.wait_until_recovered().await?;
         Ok(workload)
     }
@@ -146,11 +143,6 @@ impl Workload {
     /// Accepts the documented errors of faults from now on.
     pub fn record_fault(&self) {
         self.recorder.expects_no_errors.store(false, Ordering::Relaxed);
-    }
-
-    /// Counts one repartitioning of the tables, and returns their number so far.
-    pub fn record_table_move(&self) -> usize {
-        self.table_move_count.fetch_add(1, Ordering::Relaxed) + 1
     }
 
     /// Returns whether `relation` is a materialized view that can have several partitions.
@@ -203,14 +195,6 @@ impl Workload {
     /// Opens a further connection in the schema of the run.
     pub async fn connect(&self, frontend_index: usize, statement_timeout: Duration) -> Result<Connection, Failure> {
         self.recorder.frontends.connect(frontend_index, &self.recorder.schema, statement_timeout).await
-    }
-
-    /// Opens a connection in one attempt, which may last as long as a recovery.
-    pub async fn connect_during_recovery(&self, frontend_index: usize) -> Result<Connection, Failure> {
-        self.recorder
-            .frontends
-            .connect_within(RECOVERY_TIMEOUT, frontend_index, &self.recorder.schema, RECOVERY_TIMEOUT)
-            .await
     }
 
     /// Writes one row that no check reads to each log, through the frontend `frontend_index`.

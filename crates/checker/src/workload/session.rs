@@ -77,14 +77,8 @@ pub enum Activity {
     Migrator,
     /// Compares the table of a source with its offset.
     SourceReader,
-    /// The same for the source of a topic.
-    TopicReader,
-    /// Renews expired rows of a table with a `TTL`.
-    Renewer,
     /// Replaces views under their dependents.
     Redefiner,
-    /// Keeps changing the views that share a join.
-    Sharer,
 }
 
 impl Activity {
@@ -92,21 +86,13 @@ impl Activity {
         use Activity::*;
         let writes_rows = matches!(
             self,
-            Feed(..) | BulkFeed | Transactor | OwnWriteReader | ClockWriter | DivisorWriter | Incrementer | Renewer
+            Feed(..) | BulkFeed | Transactor | OwnWriteReader | ClockWriter | DivisorWriter | Incrementer
         );
         !writes_rows && !self.runs_ddl()
     }
 
     fn runs_ddl(self) -> bool {
-        matches!(
-            self,
-            Self::SchemaChanger
-                | Self::ViewReplacer
-                | Self::PlanReuser
-                | Self::Migrator
-                | Self::Redefiner
-                | Self::Sharer
-        )
+        matches!(self, Self::SchemaChanger | Self::ViewReplacer | Self::PlanReuser | Self::Migrator | Self::Redefiner)
     }
 }
 
@@ -177,7 +163,7 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     let dashboard =
         InteractiveReader(&[Relation::TotalsCopy, Relation::Totals, Relation::Leaders, Relation::LargeTotals]);
     let others = others.chain([dashboard, Subscriber(Relation::TotalsCopy, 100), RetainedReader, Migrator, Redefiner]);
-    let others = others.chain([SourceReader, TopicReader, Renewer, Sharer]);
+    let others = others.chain([SourceReader]);
     probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
 }
 
@@ -196,7 +182,6 @@ pub struct Session {
     /// The previous and the current series of a migrator.
     pub migration_series: Vec<MigrationSeries>,
     pub(super) redefinition_series: Option<super::redefiner::RedefinitionSeries>,
-    pub(super) sharing_series: super::sharer::SharingSeries,
     /// Set by an operation after which the session moves to the next frontend.
     pub should_reconnect: bool,
     /// The last commit of the current connection, if its outcome is unknown.
@@ -216,7 +201,6 @@ impl Session {
             source_offset: 0,
             resume_point: None,
             redefinition_series: None,
-            sharing_series: Default::default(),
             migration_series: Vec::new(),
             should_reconnect: false,
             unknown_commit: None,
@@ -312,18 +296,10 @@ impl Session {
             Activity::CopySubscriber(relations) => self.subscribe_in_group(connection, relations).await,
             Activity::SchemaChanger => self.change_schema(connection).await,
             Activity::ViewReplacer => self.replace_view(connection).await,
-            Activity::Sharer => self.change_and_read_sharing_views(connection).await,
             Activity::Redefiner => self.redefine_and_read_history(connection).await,
             Activity::Migrator => self.migrate_and_read_history(connection).await,
             Activity::SourceReader => {
                 self.check_source(connection, self.recorder.is_idle.load(Ordering::Relaxed)).await
-            }
-            Activity::TopicReader => {
-                self.check_topic_source(connection, self.recorder.is_idle.load(Ordering::Relaxed)).await
-            }
-            Activity::Renewer => {
-                let recorder = self.recorder.clone();
-                self.renew_expired_rows(connection, || recorder.is_idle.load(Ordering::Relaxed)).await
             }
             Activity::PlanReuser => self.reuse_plans(connection).await,
         }

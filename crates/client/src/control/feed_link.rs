@@ -49,7 +49,7 @@ enum ReportKey {
     Holds,
     Archives,
     RoundTrips,
-    DiskFailure,
+    RemovalFailure,
     Lookups,
     CopyCapacity,
     Loads,
@@ -76,7 +76,7 @@ impl ReportKey {
             Report::Holds(_) => Self::Holds,
             Report::Archives { .. } => Self::Archives,
             Report::RoundTrips(_) => Self::RoundTrips,
-            Report::DiskFailure(_) => Self::DiskFailure,
+            Report::RemovalFailure(_) => Self::RemovalFailure,
         }
     }
 }

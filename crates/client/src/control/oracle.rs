@@ -33,9 +33,9 @@ impl OracleState {
     fn perform_action(&self, action: Option<RoundAction<Caller>>) {
         match action {
             Some(RoundAction::SendRequests { round, value }) => {
-                let registers = self.registers.iter().filter(|(index, _)| self.rounds.is_register_selected(**index));
+                let registers = self.registers.values();
                 let (message, register_count) = (OracleMessage { round, value }, self.rounds.get_register_count());
-                for (_, register) in registers.filter(|(_, register)| register.get_queued_bytes() < MAX_BACKLOG_BYTES) {
+                for register in registers.filter(|register| register.get_queued_bytes() < MAX_BACKLOG_BYTES) {
                     register.send(&OracleRequest { message, register_count, leader_epoch: self.leader_epoch }).ok();
                 }
             }
@@ -62,8 +62,6 @@ struct ClientState {
     /// The connections whose messages wait for the next round.
     deferred_writes: DeferredWrites,
     has_deadline: Notify,
-    /// Notified after a caller or a message is added, so that an idle client needs no timer.
-    has_work: Notify,
     started_at: Instant,
 }
 
@@ -82,9 +80,8 @@ impl OracleClient {
             rounds: OracleRounds::new(0),
             is_timer_set: false,
         });
-        let (deferred_writes, has_deadline, has_work) = Default::default();
-        let client =
-            Self(Arc::new(ClientState { oracle, deferred_writes, has_deadline, has_work, started_at: Instant::now() }));
+        let (deferred_writes, has_deadline) = Default::default();
+        let client = Self(Arc::new(ClientState { oracle, deferred_writes, has_deadline, started_at: Instant::now() }));
         let (shared, network) = (client.clone(), network.clone());
         coordinator_addresses.spawn_for_each(move |coordinator, address| {
             let (client, network, index) = (shared.clone(), network.clone(), coordinator.0 as usize);
@@ -108,7 +105,6 @@ impl OracleClient {
     pub async fn advance(&self, committed: OracleValue) -> OracleValue {
         let (caller, result) = oneshot::channel();
         self.0.oracle.lock().rounds.add_caller(caller, committed);
-        self.0.has_work.notify_one();
         // The other ready tasks of this thread join the round.
         tokio::task::yield_now().await;
         self.start_due_round();
@@ -129,7 +125,6 @@ impl OracleClient {
     pub fn queue_for_next_round(&self, send_messages: impl FnOnce()) {
         self.0.deferred_writes.defer_writes(send_messages);
         self.0.oracle.lock().rounds.record_waiting_peeks();
-        self.0.has_work.notify_one();
     }
 
     /// Returns an estimate of the median round trip to a majority of the registers.
@@ -204,10 +199,6 @@ impl OracleClient {
             }
             // A caller that was cancelled may have left its messages queued.
             self.start_due_round();
-            let is_idle = self.0.oracle.lock().rounds.is_idle();
-            if is_idle {
-                self.0.has_work.notified().await;
-            }
             tokio::time::sleep(Duration::from_micros(interval_us)).await;
         }
     }

@@ -173,9 +173,7 @@ impl PeekCall {
     /// Returns the start time of the call.
     fn send_first_requests(&mut self) -> Instant {
         let (routing, started_at) = (self.client.cluster.load_routing(), Instant::now());
-        if let Some((split, parts)) =
-            SplitPeeks::split_call(&routing.metadata, self.timestamp, self.routing_timestamp, &self.peeks)
-        {
+        if let Some((split, parts)) = SplitPeeks::split_call(&routing.metadata, self.routing_timestamp, &self.peeks) {
             self.split = Some(split);
             self.replace_peeks(Arc::new(parts));
         }
@@ -215,8 +213,7 @@ impl PeekCall {
         }
         events.into_iter().for_each(|event| self.apply_event(event, now));
         let routing = self.client.cluster.load_routing();
-        let is_misrouted =
-            |index: u32| routing.metadata.is_misrouted(self.peeks[index as usize].partition, self.timestamp);
+        let is_retired = |index: u32| routing.metadata.is_retired(self.peeks[index as usize].partition);
         let missing_indexes = self.mailbox.list_missing_indexes();
         let successor_starts = missing_indexes.iter().filter_map(|index| {
             let partition = self.peeks[*index as usize].partition;
@@ -225,7 +222,7 @@ impl PeekCall {
             routing.metadata.find_archived_successor(partition)?.valid_from
         });
         let routing_timestamp = successor_starts.fold(self.routing_timestamp, Ord::max);
-        if routing_timestamp > self.routing_timestamp || missing_indexes.into_iter().any(is_misrouted) {
+        if routing_timestamp > self.routing_timestamp || missing_indexes.into_iter().any(is_retired) {
             self.routing_timestamp = routing_timestamp;
             self.restart_call();
             return Ok(());

@@ -30,15 +30,14 @@ pub(super) fn find_copies(routing: &Routing, peek: &Peek) -> CopyTargets {
 pub(super) fn count_spanning_peeks(catalog: &Catalog, peeks: &[Peek]) -> Option<usize> {
     let first = peeks.first()?;
     let item = catalog.get_item(first.partition.collection)?;
-    if item.as_table().is_some_and(|table| table.get_generation().id != first.partition.generation) {
-        return None;
-    }
     let partition_count = item.get_partition_count() as usize;
     if partition_count == 1 {
         return Some(1);
     }
     let is_repetition = |(index, peek): (u32, &Peek)| {
-        peek.partition == item.get_partition(index) && peek.selection == first.selection && peek.plan == first.plan
+        peek.partition == PartitionId::new(item.id, index)
+            && peek.selection == first.selection
+            && peek.plan == first.plan
     };
     if peeks.get(..partition_count).is_some_and(|peeks| (0..).zip(peeks).all(is_repetition)) {
         return Some(partition_count);

@@ -186,7 +186,7 @@ impl ClientState {
             find_only_partition(&routing.metadata, lower, peek).is_none()
                 && self.find_reachable_copies(routing, peek).is_empty()
         };
-        let split_lookup = |peek| SplitPeeks::split_call(&routing.metadata, lower, lower, &Arc::new(vec![peek]));
+        let split_lookup = |peek| SplitPeeks::split_call(&routing.metadata, lower, &Arc::new(vec![peek]));
         let lookups: Vec<_> = peeks.extract_if(.., needs_split).filter_map(split_lookup).map(Arc::new).collect();
         peeks.extend(lookups.iter().flat_map(|lookup| &lookup.1).cloned());
         lookups

@@ -1,12 +1,10 @@
-//! Splits the peek of a whole view into peeks of its partitions, and merges their answers. It does the same for a table
-//! partition whose rows are in another generation at the time of the peek.
+//! Splits the peek of a whole view into peeks of its partitions, and merges their answers.
 //!
 //! Every partition has all errors of its view, so a lookup asks only those that can have its keys.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_catalog::Redirect;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_dataflow::{Limits, evaluate_operator_with_limits};
 use tidemark_expr::{RelationExpr, ScalarExpr};
@@ -33,8 +31,7 @@ pub(super) fn find_only_partition(metadata: &Metadata, timestamp: Timestamp, pee
     let mut partitions = metadata.resolve_partition(peek.partition, timestamp);
     let first = partitions.next()?;
     if partitions.len() == 0 {
-        let redirect = (first != peek.partition).then(|| metadata.catalog.find_redirect(peek.partition, timestamp));
-        return (!redirect.flatten().is_some_and(Redirect::needs_filter)).then_some(first);
+        return Some(first);
     }
     let Selection::Keys { keys, .. } = &peek.selection else { return None };
     let mut indexes = keys.iter().map(find_router(metadata, first, &peek.selection)?);
@@ -44,8 +41,10 @@ pub(super) fn find_only_partition(metadata: &Metadata, timestamp: Timestamp, pee
 
 /// Returns whether `part`, a result of [`SplitPeeks::split_call`], has the same answer in the whole collection.
 pub(super) fn is_complete_part(metadata: &Metadata, part: &Peek) -> bool {
-    metadata.catalog.get_item(part.partition.collection).is_some_and(|item| item.list_partitions().eq([part.partition]))
-        || find_router(metadata, part.partition, &part.selection).is_some()
+    match part.partition.generation {
+        0 => metadata.catalog.get_item(part.partition.collection).is_some_and(|item| item.get_partition_count() == 1),
+        _ => find_router(metadata, part.partition, &part.selection).is_some(),
+    }
 }
 
 /// How the answer of one peek derives from consecutive parts.
@@ -93,13 +92,7 @@ fn split_peek(metadata: &Metadata, timestamp: Timestamp, peek: &Peek, parts: &mu
         }
         _ => partitions.into_iter().map(|partition| (partition, peek.selection.clone())).collect(),
     };
-    let (mut plan, aggregation) = peek.plan.as_ref().map(split_plan).unzip();
-    if let Some(redirect) =
-        metadata.catalog.find_redirect(peek.partition, timestamp).filter(|redirect| redirect.needs_filter())
-    {
-        let mfp = redirect.add_filter(plan.as_ref().map(|plan| &plan.mfp));
-        plan = Some(Arc::new(PeekPlan { mfp, reduction: plan.map(|plan| plan.reduction.clone()).unwrap_or_default() }));
-    }
+    let (plan, aggregation) = peek.plan.as_ref().map(split_plan).unzip();
     let part_count = selections.len();
     parts.extend(selections.into_iter().map(|(partition, selection)| Peek {
         partition,
@@ -117,23 +110,13 @@ pub(super) struct SplitPeeks {
 }
 
 impl SplitPeeks {
-    /// Returns the parts of `peeks` at `timestamp`, unless all of them name their partitions already. Views use their
-    /// generation of `view_timestamp`.
-    pub fn split_call(
-        metadata: &Metadata,
-        timestamp: Timestamp,
-        view_timestamp: Timestamp,
-        peeks: &Arc<Vec<Peek>>,
-    ) -> Option<(Self, Vec<Peek>)> {
-        let get_timestamp = |peek: &Peek| {
-            let is_later = view_timestamp > timestamp && metadata.layouts.contains_key(&peek.partition.collection);
-            if is_later { view_timestamp } else { timestamp }
-        };
-        if peeks.iter().all(|peek| find_only_partition(metadata, get_timestamp(peek), peek) == Some(peek.partition)) {
+    /// Returns the parts of `peeks` at `timestamp`, unless all of them name their partitions already.
+    pub fn split_call(metadata: &Metadata, timestamp: Timestamp, peeks: &Arc<Vec<Peek>>) -> Option<(Self, Vec<Peek>)> {
+        if peeks.iter().all(|peek| find_only_partition(metadata, timestamp, peek) == Some(peek.partition)) {
             return None;
         }
         let mut parts = Vec::with_capacity(peeks.len());
-        let merges = peeks.iter().map(|peek| split_peek(metadata, get_timestamp(peek), peek, &mut parts)).collect();
+        let merges = peeks.iter().map(|peek| split_peek(metadata, timestamp, peek, &mut parts)).collect();
         Some((Self { originals: peeks.clone(), merges }, parts))
     }
 
@@ -155,8 +138,7 @@ pub fn concatenate_batches(mut batches: impl ExactSizeIterator<Item = RowBatch>)
     if batches.len() <= 1 {
         return batches.next().unwrap_or_default();
     }
-    let batches = Vec::from_iter(batches);
-    let mut rows = RowBatchBuilder::with_capacity(batches.iter().map(RowBatch::get_byte_size).sum());
-    batches.into_iter().for_each(|batch| rows.push_batch(&batch));
+    let mut rows = RowBatchBuilder::new();
+    batches.for_each(|batch| rows.push_batch(&batch));
     rows.finish()
 }

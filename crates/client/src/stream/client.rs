@@ -285,11 +285,6 @@ impl UpdateStream {
         self.consumer.lock().snapshot_budget = None;
     }
 
-    /// Returns the counter of the CPU microseconds that the transformations of the sources take on their workers.
-    pub fn get_source_cost_counter(&self) -> Arc<AtomicU64> {
-        self.consumer.lock().source_cpu_us.clone()
-    }
-
     /// Returns the next advance if there is one already.
     pub fn try_recv(&mut self) -> Result<Option<StreamAdvance>, StreamError> {
         self.consumer.lock().take_advance()

@@ -8,7 +8,6 @@ use std::task::Waker;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tidemark_catalog::build_concurrent_ddl_error;
 use tidemark_protocol::replica::Refusal;
 use tidemark_protocol::stream::{
     StreamRequest, StreamSource, StreamStart, WINDOW_BYTES, measure_chunk_credit_bytes, measure_credit_bytes,
@@ -141,8 +140,6 @@ pub(super) struct ConsumerState {
     /// The consumer's key in `registry`.
     pub id: u64,
     pub idle_reader: Option<Arc<dyn IdleReader>>,
-    /// The CPU time that the workers of the sources have reported.
-    pub source_cpu_us: Arc<AtomicU64>,
     /// Present while the reader sleeps. The frontiers of `merger` then lag.
     shared_upper_id: Option<u64>,
 }
@@ -174,7 +171,6 @@ impl ConsumerState {
             registry: Arc::default(),
             id: 0,
             idle_reader: None,
-            source_cpu_us: Arc::default(),
             shared_upper_id: None,
         }
     }
@@ -262,12 +258,6 @@ impl ConsumerState {
         let received_upper = self.merger.find_received_upper().filter(|_| has_room);
         let frontier = received_upper.unwrap_or(self.merger.get_delivered_upper());
         let sources = self.resolver.resolve_inputs(&routing.metadata, frontier);
-        if sources
-            .iter()
-            .any(|(source, _)| routing.metadata.catalog.find_redirect(source.partition, frontier).is_some())
-        {
-            self.failure = Some(StreamError::Failed(build_concurrent_ddl_error("the partitions of a table changed")));
-        }
         let partitions = self.sources.iter().map(|source| source.description.partition);
         if partitions.eq(sources.iter().map(|(source, _)| source.partition)) {
             return;

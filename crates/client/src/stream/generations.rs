@@ -1,14 +1,11 @@
-//! Resolves the inputs of a stream to partitions. An input that names a whole view follows its generations, and so does
-//! one of a table. A filter pads the stored rows, so an input without an `Mfp` that would need one fails instead.
+//! Resolves the inputs of a stream to partitions. An input that names a whole view follows its generations.
 //!
 //! Two generations have the same changes at every time that both cover. So a stream that has reached the interval of the
 //! next one continues there, after the last time that it has received from all its sources.
 
-use std::sync::Arc;
-
 use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::stream::StreamSource;
-use tidemark_repr::{PartitionId, Timestamp};
+use tidemark_repr::Timestamp;
 
 pub(super) struct InputResolver {
     inputs: Vec<StreamSource>,
@@ -50,43 +47,13 @@ impl InputResolver {
     /// Returns the sources of the updates from `frontier` on, each with the index of its input.
     pub fn resolve_inputs(&mut self, metadata: &Metadata, frontier: Timestamp) -> Vec<(StreamSource, usize)> {
         let mut layouts = self.inputs.iter().filter_map(|input| metadata.layouts.get(&input.partition.collection));
-        let is_current = layouts.all(|layout| layout.find_generation(frontier).id == layout.get_current().id)
-            && self
-                .inputs
-                .iter()
-                .all(|input| metadata.catalog.get_last_move_timestamp(input.partition.collection) <= frontier);
+        let is_current = layouts.all(|layout| layout.find_generation(frontier).id == layout.get_current().id);
         self.settled_version = is_current.then_some(metadata.version);
-        let (mut sources, mut index) = (Vec::new(), 0);
-        while let Some(mut input) = self.inputs.get(index).cloned() {
-            let timestamp = frontier.max(self.min_frontiers[index]);
-            let (mut partitions, mut input_count) =
-                (Vec::from_iter(metadata.resolve_partition(input.partition, timestamp)), 1);
-            match metadata.catalog.find_redirect(input.partition, timestamp) {
-                Some(redirect) if self.is_whole_table(index, redirect.source_partition_count) => {
-                    partitions = redirect.target.list_partitions(input.partition.collection).collect();
-                    input_count = redirect.source_partition_count as usize;
-                }
-                Some(redirect) if redirect.needs_filter() && input.mfp.is_none() => partitions = vec![input.partition],
-                Some(redirect) if redirect.needs_filter() => {
-                    input.mfp = Some(Arc::new(redirect.add_filter(input.mfp.as_deref())))
-                }
-                _ => {}
-            }
-            sources
-                .extend(partitions.into_iter().map(|partition| (StreamSource { partition, ..input.clone() }, index)));
-            index += input_count;
+        let mut sources = Vec::new();
+        for (index, input) in self.inputs.iter().enumerate() {
+            let partitions = metadata.resolve_partition(input.partition, frontier.max(self.min_frontiers[index]));
+            sources.extend(partitions.map(|partition| (StreamSource { partition, ..input.clone() }, index)));
         }
         sources
-    }
-
-    /// Returns whether the inputs from `first_index` on read all `partition_count` partitions of a table in the same way. Their
-    /// reader uses only their union, so the first of them can get all rows of another generation without a filter.
-    fn is_whole_table(&self, first_index: usize, partition_count: u32) -> bool {
-        let first = &self.inputs[first_index];
-        (0..partition_count).all(|index| {
-            self.inputs.get(first_index + index as usize).is_some_and(|input| {
-                input.partition == PartitionId { index, ..first.partition } && input.mfp == first.mfp
-            })
-        })
     }
 }

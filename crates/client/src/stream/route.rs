@@ -5,7 +5,6 @@
 //! the consumers' state is prefetched for a group of streams before the next one is read.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::task::Waker;
 
 use parking_lot::Mutex;
@@ -44,7 +43,7 @@ fn list_events(responses: &[StreamResponse]) -> Vec<(u64, SourceEvent<'_>)> {
                 events.push((id, SourceEvent::JoinIdleSet { set_id, lower, upper }))
             }
             &StreamResponse::LeaveIdleSet { id, upper } => events.push((id, SourceEvent::LeaveIdleSet { upper })),
-            StreamResponse::AdvanceIdleSet { .. } | StreamResponse::Cost { .. } => {}
+            StreamResponse::AdvanceIdleSet { .. } => {}
             StreamResponse::Refused { id, refusal } => events.push((*id, SourceEvent::Refused(refusal))),
             StreamResponse::Chunk { group, remaining_bytes } => {
                 let event = SourceEvent::Chunk { batches: &group.batches, remaining_bytes: *remaining_bytes };
@@ -73,15 +72,6 @@ impl StreamRoute {
         }
         // Woken one by one, a thread that runs the readers could go back to sleep between two of them.
         wakers.into_iter().for_each(Waker::wake);
-    }
-
-    /// Adds the costs among `responses` to their consumers, without waking them.
-    fn record_costs(link: &Link<Self>, responses: &[StreamResponse]) {
-        for response in responses {
-            let StreamResponse::Cost { id, cpu_us } = response else { continue };
-            let route = link.routes.lock().as_ref().and_then(|routes| routes.get(id).cloned());
-            route.inspect(|route| _ = route.consumer.lock().source_cpu_us.fetch_add(*cpu_us, Ordering::Relaxed));
-        }
     }
 
     /// Applies the advances of idle sets among `responses`, after all the others. That is safe, because a stream that has
@@ -117,7 +107,6 @@ impl Route for StreamRoute {
             Self::deliver_events(link, &list_events(&responses));
             Self::advance_idle_sets(link, &responses);
         });
-        Self::record_costs(link, &responses);
     }
 
     fn report_disconnect(self, id: u64) {

@@ -21,7 +21,6 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::CommitGate;
-use super::generations::bind_generations;
 use super::round_trips::report_round_trips;
 use super::route::{Delivery, LogRoute, Workers};
 use super::staging::{extract_content, needs_stage};
@@ -38,8 +37,6 @@ const BYTES_PER_MS: usize = 5_000;
 const MAX_ALLOWANCE_MS: u64 = 50_000;
 /// A large transaction fails once the logs have lost its chunks this often.
 const MAX_STAGE_COUNT: usize = 8;
-/// A transaction is split by log again at most this often.
-const MAX_REROUTE_COUNT: usize = 4;
 
 /// The route of each log that has been written.
 pub(super) type Routes = Mutex<HashMap<LogId, Arc<LogRoute>>>;
@@ -105,30 +102,10 @@ impl WriteClient {
         gate: Option<Arc<CommitGate>>,
     ) -> Result<Timestamp, CommitError> {
         request.writes.retain(|writes| !writes.changes.is_empty());
-        let get_routing_version = || self.workers.control.get_metadata().catalog.get_routing_version();
-        let is_reroutable = request.reads.is_empty() || !request.dependencies.operations.is_empty();
-        for _ in (0..MAX_REROUTE_COUNT).filter(|_| is_reroutable) {
-            let routing_version = get_routing_version();
-            match self.split_and_commit(request.clone(), gate.clone()).await {
-                Err(CommitError::Refused(_)) if get_routing_version() > routing_version => {}
-                result => return result,
-            }
-        }
-        self.split_and_commit(request, gate).await
-    }
-
-    /// Commits `request` in the logs that its tables have now.
-    async fn split_and_commit(
-        &self,
-        request: CommitRequest,
-        gate: Option<Arc<CommitGate>>,
-    ) -> Result<Timestamp, CommitError> {
         if !request.has_changes() && request.dependencies.operations.is_empty() {
             // The result of a scheduled transaction holds only at its deadline.
             return if request.is_scheduled { Err(CommitError::Conflict) } else { Ok(request.read_timestamp) };
         }
-        let catalog = self.workers.control.get_metadata().catalog.clone();
-        let mut request = bind_generations(request, &catalog).await?;
         let memory = MemoryReservation::reserve_bytes(request.get_byte_size()).map_err(CommitError::Refused)?;
         let options = CommitOptions {
             is_blind: request.reads.is_empty(),
@@ -144,8 +121,7 @@ impl WriteClient {
             // A cut records the outcome of a transaction only for its logs.
             let last_log = parts.keys().next_back().copied().unwrap_or(Metadata::DEFAULT_LOG);
             parts.entry(last_log).or_default();
-            self.workers.control.wait_for_stages(&dependencies.operations).await;
-            Box::pin(self.request_missing_logs(&parts, &metadata)).await?;
+            Box::pin(self.request_missing_logs(last_log, &metadata)).await?;
         }
         let Some(content) = content else {
             let timestamp = self.submit_parts(parts, dependencies, options, gate, Some(memory)).await?;
@@ -186,19 +162,13 @@ impl WriteClient {
         receiver.await.unwrap_or_else(|_| Err(CommitError::Unknown("the task of the commit has ended".into())))
     }
 
-    /// Makes the coordinator create the logs of `parts`, which a table of the transaction's own DDL can need.
-    async fn request_missing_logs(
-        &self,
-        parts: &BTreeMap<LogId, CommitRequest>,
-        metadata: &Metadata,
-    ) -> Result<(), CommitError> {
-        let missing_logs = parts.keys().filter(|log| !metadata.logs.contains_key(log));
-        let Some(last_log) = missing_logs.max_by_key(|log| log.get_slot()) else { return Ok(()) };
-        let result = self
-            .workers
-            .control
-            .execute_ddl(vec![CatalogOp::ReserveLogs { partition_count: last_log.get_slot() }])
-            .await;
+    /// Makes the coordinator create the logs through `last_log`, which a table of the transaction's own DDL can need.
+    async fn request_missing_logs(&self, last_log: LogId, metadata: &Metadata) -> Result<(), CommitError> {
+        if metadata.logs.contains_key(&last_log) {
+            return Ok(());
+        }
+        let result =
+            self.workers.control.execute_ddl(vec![CatalogOp::ReserveLogs { partition_count: last_log.0 }]).await;
         result.map(drop).map_err(|error| {
             let message = format!("cannot create log {last_log}: {}", error.message);
             CommitError::Refused(SqlError::new(SqlState::CANNOT_CONNECT_NOW, message))
@@ -206,31 +176,20 @@ impl WriteClient {
     }
 
     /// Returns the latest metadata if `dependencies` hold in it. Otherwise it fails once that metadata is published, because
-    /// the error reveals it. It first waits for the tables that are frozen.
+    /// the error reveals it.
     async fn wait_and_check_dependencies(
         &self,
         dependencies: &CatalogDependencies,
     ) -> Result<Arc<Metadata>, CommitError> {
         let control = &self.workers.control;
-        let is_writable = |metadata: &Arc<Metadata>| {
-            !dependencies.conditions.iter().any(|condition| metadata.catalog.is_frozen(condition))
-        };
-        let mut metadata = control.get_metadata();
-        if !is_writable(&metadata) {
-            let unfrozen = async { Some(control.watch_metadata().wait_for(is_writable).await.ok()?.clone()) };
-            metadata = timeout(OPERATION_TIMEOUT, unfrozen).await.ok().flatten().ok_or_else(build_timeout_error)?;
-        }
+        let metadata = control.get_metadata();
         let Err(error) = dependencies.predict_catalog(&metadata.catalog).map(drop) else { return Ok(metadata) };
         let publication = timeout(OPERATION_TIMEOUT, control.wait_until_published(metadata.timestamp)).await;
         Err(publication.map_or_else(|_| build_timeout_error(), |_| CommitError::Refused(error)))
     }
 
     pub(super) fn ensure_route(&self, log: LogId) -> Arc<LogRoute> {
-        let mut routes = self.routes.lock();
-        if !routes.contains_key(&log) {
-            routes.retain(|_, route| !route.is_log_removed());
-        }
-        routes.entry(log).or_insert_with(|| Arc::new(LogRoute::new(log, self.workers.clone()))).clone()
+        self.routes.lock().entry(log).or_insert_with(|| Arc::new(LogRoute::new(log, self.workers.clone()))).clone()
     }
 
     fn build_part(&self, log: LogId, request: CommitRequest) -> Part {

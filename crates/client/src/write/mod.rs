@@ -2,7 +2,6 @@
 
 mod client;
 mod gate;
-mod generations;
 mod reservation;
 mod round_trips;
 mod route;
@@ -10,5 +9,4 @@ mod staging;
 
 pub use client::WriteClient;
 pub use gate::CommitGate;
-pub use generations::repartition_writes;
 pub use reservation::ReadReservation;

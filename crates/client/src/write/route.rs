@@ -102,10 +102,6 @@ impl LogRoute {
         Self { search_task: tidemark_runtime::spawn(state.clone().run_searches()).abort_handle(), state }
     }
 
-    pub fn is_log_removed(&self) -> bool {
-        self.state.workers.control.get_metadata().catalog.is_log_removed(self.state.log)
-    }
-
     /// Sends `submission` to each successive leader until one answers or `expiry` passes.
     pub async fn deliver_submission(&self, submission: &Submission, expiry: Instant) -> Delivery {
         // Only a commit takes effect without a further request of this client.
@@ -126,9 +122,6 @@ impl LogRoute {
         let mut unanswered = UnansweredCopies::default();
         while Instant::now() < expiry {
             let Some(leader) = *state.leader.borrow() else {
-                if self.is_log_removed() {
-                    break;
-                }
                 state.search_request.notify_one();
                 timeout(state.get_search_interval(), state.leader.subscribe().wait_for(Option::is_some)).await.ok();
                 continue;

@@ -177,7 +177,7 @@ impl WriteClient {
     /// Repeats `request` until a cut has applied it.
     async fn deliver_step(&self, log: LogId, request: CommitRequest) -> Result<(), CommitError> {
         let (route, request, expiry) = (self.ensure_route(log), Arc::new(request), Instant::now() + OPERATION_TIMEOUT);
-        while Instant::now() < expiry && !route.is_log_removed() {
+        while Instant::now() < expiry {
             let deadline = self.workers.control.get_published().timestamp + SINGLE_LOG_LIFETIME_MS;
             let id = TransactionId { deadline, nonce: rand::random() };
             let submission = Submission { id, kind: SubmissionKind::Commit, request: request.clone() };

@@ -13,7 +13,6 @@ use tidemark_repr::Timestamp;
 use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 
 use crate::view::View;
-use crate::worker::Worker;
 
 pub(crate) struct SnapshotStart {
     /// It never decreases.
@@ -49,21 +48,17 @@ impl SnapshotStart {
             admission = client.wait_for_admission(sources) => admission,
         };
         if let Some(admission) = &admission {
-            self.as_of = select_present_as_of(&view.worker, self.as_of.max(admission.min_as_of), admission.published);
+            let (earliest, present) = (self.as_of.max(admission.min_as_of), admission.published);
+            // The inputs have pinned the time of a transaction too, and a replica from then on need not wait for its end.
+            let held_time = view.worker.control.get_compaction().find_first_snapshot(earliest..present);
+            let recent = present.saturating_sub(view.worker.config.rebuild_lookback.as_millis() as u64);
+            // A transaction before the lookback would leave the default history while this replica waits for that hold, and
+            // the next replica of a rolling restart could not start at it.
+            let start = held_time.unwrap_or(present);
+            self.as_of = if start < recent { earliest } else { start.max(earliest) };
             view.report_hydrating(self.as_of);
         }
         view.is_awaiting_admission.store(false, Ordering::Relaxed);
         admission
     }
-}
-
-/// Returns the time of a snapshot whose sources have all times from `earliest` through `present`.
-pub(crate) fn select_present_as_of(worker: &Worker, earliest: Timestamp, present: Timestamp) -> Timestamp {
-    // The inputs have pinned the time of a transaction too, and a replica from then on need not wait for its end.
-    let held_time = worker.control.get_compaction().find_first_snapshot(earliest..present);
-    let recent = present.saturating_sub(worker.config.rebuild_lookback.as_millis() as u64);
-    // A transaction before the lookback would leave the default history while this replica waits for that hold, and
-    // the next replica of a rolling restart could not start at it.
-    let start = held_time.unwrap_or(present);
-    if start < recent { earliest } else { start.max(earliest) }
 }

@@ -27,22 +27,7 @@ impl View {
         }
         let definition = (self.item.as_materialized_view())
             .ok_or_else(|| SqlError::internal(format!("{} is not a materialized view", self.item.name)))?;
-        Ok(tidemark_sql::optimizer::plan_view(definition, &self.catalog))
-    }
-
-    /// Like [`View::build_plan`], with the definition of its shared stage in place of the stage. That can lack the earlier
-    /// times of a view, which it holds only from when the view starts to read it.
-    pub fn build_private_plan(&self) -> SqlResult<RelationExpr> {
-        let (mut plan, stage) =
-            (self.build_plan()?, self.generation.as_ref().and_then(|generation| generation.get_shared_stage()));
-        if let Some(definition) = stage.and_then(|id| self.catalog.get_item(id)?.as_materialized_view()) {
-            plan.visit_mut(&mut |operator| {
-                if matches!(operator, RelationExpr::Get { collection, .. } if Some(*collection) == stage) {
-                    *operator = definition.plan.clone();
-                }
-            });
-        }
-        Ok(plan)
+        Ok(tidemark_sql::optimizer::optimize_dataflow(definition.plan.clone(), &self.catalog))
     }
 
     /// Returns the primary key of the partition's store.
@@ -73,7 +58,7 @@ impl View {
         let table = input.as_table()?;
         let build_stream = |index| {
             let mfp = restrict_to_partition(&source.mfp, table, index)?;
-            Some(StreamSource { partition: input.get_partition(index), mfp: Some(Arc::new(mfp)) })
+            Some(StreamSource { partition: PartitionId::new(input.id, index), mfp: Some(Arc::new(mfp)) })
         };
         Some((0..input.get_partition_count()).filter_map(build_stream).collect())
     }

@@ -13,7 +13,6 @@ mod changes;
 mod expression;
 mod guards;
 mod query;
-mod rewrites;
 mod schema;
 mod sequences;
 
@@ -28,8 +27,6 @@ use crate::pair::{Answer, Pair, classify_error, execute_statement, fetch_answer,
 use crate::{Endpoints, Report};
 
 const VIEWS_PER_SEED: usize = 12;
-/// Further views from templates, because few of the others reach the rewrites for dataflows.
-const REWRITTEN_VIEWS_PER_SEED: usize = 12;
 const STEPS_PER_SEED: usize = 10;
 const CHANGES_PER_STEP: usize = 5;
 const QUERIES_PER_STEP: usize = 20;
@@ -41,7 +38,7 @@ pub struct Config {
     /// The seed of the first round.
     #[arg(long, default_value_t = 0)]
     pub first_seed: u64,
-    /// The number of rounds. Each has about 200 queries, 24 views and 50 changes.
+    /// The number of rounds. Each has about 200 queries, 12 views and 50 changes.
     #[arg(long, default_value_t = 10)]
     pub seed_count: u64,
     /// The number of rounds that run at once.
@@ -134,7 +131,7 @@ async fn run_round(endpoints: &Endpoints, seed: u64, partitions_views: bool) -> 
         partitioning: partitions_views.then(|| Xoshiro256PlusPlus::seed_from_u64(seed)),
     };
     round.create_tables().await?;
-    for index in 0..VIEWS_PER_SEED + REWRITTEN_VIEWS_PER_SEED {
+    for index in 0..VIEWS_PER_SEED {
         round.create_view(index).await?;
     }
     for step in 0..STEPS_PER_SEED {
@@ -189,7 +186,7 @@ impl Round {
             self.pair.execute_on_both(&load).await?;
             self.create_indexes(&table.to_relation()).await?;
         }
-        self.pair.execute_on_both(rewrites::BARRIER_VIEW).await
+        Ok(())
     }
 
     async fn create_indexes(&mut self, relation: &Relation) -> anyhow::Result<()> {
@@ -213,16 +210,7 @@ impl Round {
 
     /// Creates a materialized view in Tidemark and a plain view of the same query in PostgreSQL.
     async fn create_view(&mut self, index: usize) -> anyhow::Result<()> {
-        let generate_query = |generator: &mut Generator| {
-            if index < VIEWS_PER_SEED {
-                generator.generate_statement(false)
-            } else {
-                generator.generate_rewritten_view()
-            }
-        };
-        let Some(Candidate { query: Query { sql, types, row_count, .. }, .. }) =
-            self.draw_query(generate_query).await?
-        else {
+        let Some(Candidate { query: Query { sql, types, row_count, .. }, .. }) = self.draw_query(false).await? else {
             return Ok(());
         };
         let name = format!("v{index}");
@@ -333,13 +321,10 @@ impl Round {
     }
 
     /// Generates a query and runs it on PostgreSQL. An empty result tests little, so it is drawn again a few times.
-    async fn draw_query(
-        &mut self,
-        generate_query: impl Fn(&mut Generator) -> Query,
-    ) -> anyhow::Result<Option<Candidate>> {
+    async fn draw_query(&mut self, has_parameters: bool) -> anyhow::Result<Option<Candidate>> {
         for draw_count in 1..=MAX_DRAW_COUNT {
             self.drawn_query_count += 1;
-            let query = generate_query(&mut self.generator);
+            let query = self.generator.generate_statement(has_parameters);
             let parameters = self.generator.parameters.take().unwrap_or_default();
             let (name, types) = (format!("query_{}", self.drawn_query_count), vec!["int"; parameters.len()].join(", "));
             let statement = match parameters.len() {
@@ -359,9 +344,7 @@ impl Round {
 
     async fn compare_query(&mut self) -> anyhow::Result<()> {
         let has_parameters = self.generator.draw_chance(40);
-        let Some(Candidate { query, statement, expected, has_rows }) =
-            self.draw_query(|generator| generator.generate_statement(has_parameters)).await?
-        else {
+        let Some(Candidate { query, statement, expected, has_rows }) = self.draw_query(has_parameters).await? else {
             return Ok(());
         };
         self.report.query_count += 1;

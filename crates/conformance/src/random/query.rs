@@ -33,12 +33,11 @@ impl Generator {
         self.alias_count = 0;
         self.parameters = has_parameters.then(Vec::new);
         let scope = Scope { columns: &[], query_depth: self.choose_item(&[0, 0, 1, 1, 1, 2]) };
-        match self.draw_below(14) {
+        match self.draw_below(10) {
             0 | 1 => return self.generate_lookup(),
             2 => return self.generate_sequence_query(),
             3 => return self.generate_edge_value_query(),
             4 => return self.generate_guarded_query(),
-            5..=8 => return self.generate_rewritten_query(),
             _ => {}
         }
         let types = self.choose_types();

@@ -19,7 +19,7 @@ pub enum SnapshotData {
     /// A local snapshot, to be sent to a follower.
     Outgoing(Arc<StoredSnapshot>),
     /// The leader's snapshot, to be installed.
-    Incoming(Box<StagedSnapshot>),
+    Incoming(StagedSnapshot),
 }
 
 pub fn to_snapshot(data: SnapshotData) -> SnapshotOf<Types, SnapshotData> {
@@ -84,7 +84,7 @@ impl RaftStateMachine<Types> for CommitTracker {
     async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, data: SnapshotData) -> io::Result<()> {
         if let SnapshotData::Incoming(staged) = data {
             let replica = self.replica.clone();
-            let install = move || replica.snapshots.replace_with_retries(*staged, || !replica.is_closing.initialized());
+            let install = move || replica.snapshots.replace_with_retries(staged, || !replica.is_closing.initialized());
             let result = tidemark_runtime::task::spawn_blocking(install).await?;
             // The Raft core is waiting in `purge` for this snapshot and cannot see the error.
             result.inspect_err(|error| self.replica.fail(format!("cannot install a snapshot: {error}")))?;

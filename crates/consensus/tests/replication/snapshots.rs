@@ -2,9 +2,8 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::sync::Arc;
 
-use tidemark_consensus::{Attachment, Error, Group, Snapshot};
+use tidemark_consensus::{Error, Group, Snapshot};
 use tidemark_repr::{LogPosition, NodeId};
 
 use crate::cluster::{Cluster, wait_until};
@@ -122,45 +121,4 @@ async fn failed_registration_leaves_no_data_file() {
     fs::create_dir(cluster.get_directory(1).join("snapshot.manifest")).unwrap();
     assert!(group.register_snapshot(position, group.create_snapshot_file().unwrap()).await.is_err());
     assert_eq!(cluster.list_files(1, "snapshot").len() + cluster.list_files(1, "tmp").len(), 0);
-}
-
-fn add_attachment(group: &Group, contents: &[u8]) -> Arc<Attachment> {
-    let mut file = group.create_snapshot_file().unwrap();
-    file.write_all(contents).unwrap();
-    group.add_attachment(file).unwrap()
-}
-
-async fn register_attachments(group: &Group, position: LogPosition, attachments: Vec<Arc<Attachment>>) {
-    let mut file = group.create_snapshot_file().unwrap();
-    file.set_attachments(attachments);
-    group.register_snapshot(position, file).await.unwrap();
-}
-
-#[tokio::test]
-async fn attachments_are_shared_copied_once_and_verified() {
-    let mut cluster = Cluster::start(3).await;
-    let committed = cluster.commit_entries(5).await;
-    cluster.assert_replicated(&committed).await;
-    let (sender, receiver, position) = (cluster.groups[&1].clone(), cluster.groups[&2].clone(), committed[4].0);
-    let shared = add_attachment(&sender, &vec![7; 2_500_000]);
-    register_attachments(&sender, position, vec![add_attachment(&sender, b"replaced"), shared.clone()]).await;
-    let first = receiver.download_snapshot(NodeId(1)).await.unwrap().unwrap();
-    register_attachments(&sender, position, vec![shared.clone(), add_attachment(&sender, b"new")]).await;
-    let second = receiver.download_snapshot(NodeId(1)).await.unwrap().unwrap();
-    assert!(Arc::ptr_eq(&first.attachments[1], &second.attachments[0]));
-    assert_eq!(second.attachments[1].get_length(), 3);
-
-    register_attachments(&receiver, position, second.attachments).await;
-    assert_eq!(cluster.list_files(2, "table").len(), 3);
-    drop(first);
-    wait_until("the deletion of the unused file", || cluster.list_files(2, "table").len() == 2).await;
-
-    fs::write(cluster.get_directory(1).join(format!("{:016x}.table", shared.get_id())), vec![8; 2_500_000]).unwrap();
-    cluster.groups[&3].download_snapshot(NodeId(1)).await.unwrap_err();
-    assert!(sender.is_snapshot_corrupt());
-    for (node, expected_count) in [(1, None), (2, Some(2))] {
-        cluster.stop_node(node).await;
-        let snapshot = cluster.start_node(node).await.unwrap().open_snapshot().await.unwrap();
-        assert_eq!(snapshot.map(|snapshot| snapshot.attachments.len()), expected_count);
-    }
 }

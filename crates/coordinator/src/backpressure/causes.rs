@@ -24,8 +24,6 @@ const MIN_LOAD_SHARE: f64 = 0.1;
 const MAX_COST_GROWTH: f64 = 8.0;
 /// The weight that the healthy cost keeps with each measurement, of which there is one per second.
 const HEALTHY_COST_DECAY: f64 = 0.9;
-/// A view is no outlier beside one on its worker whose cost is at least this share of its own.
-const MIN_PEER_COST_SHARE: f64 = 0.5;
 /// The cost of a view that has no measurement yet.
 const DEFAULT_COST_US: f64 = 1.0;
 
@@ -130,20 +128,4 @@ pub(super) fn find_causes(
             && (views.len() > MAX_OUTLIER_COUNT || current_count <= MAX_CURRENT_VIEWS_PER_CAUSE * views.len())
     });
     causes
-}
-
-/// Returns the one of `causes`, slowest first, whose delay controls the limit.
-///
-/// The slowest can be an outlier, which must not throttle. But one that has a similar cause on its worker is only the one
-/// that fell behind first. It then has a lower priority, and would starve if the limit let the others fill the core.
-pub(super) fn select_controlling_cause<'a>(
-    causes: &'a [CollectionId],
-    views: &BTreeMap<CollectionId, ViewProgress>,
-) -> Option<&'a CollectionId> {
-    let (slowest_id, other_ids) = causes.split_first()?;
-    let has_peer = views.get(slowest_id).is_some_and(|slowest| {
-        let mut others = other_ids.iter().filter_map(|id| views.get(id));
-        others.any(|other| other.worker == slowest.worker && other.cost_us >= MIN_PEER_COST_SHARE * slowest.cost_us)
-    });
-    if has_peer { Some(slowest_id) } else { other_ids.first() }
 }

@@ -11,10 +11,9 @@ mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use causes::{
-    ChangeCost, MIN_CAUSE_COUNT, ViewProgress, find_causes, get_tolerated_delay_ms, select_controlling_cause,
-};
+use causes::{ChangeCost, MIN_CAUSE_COUNT, ViewProgress, find_causes, get_tolerated_delay_ms};
 use throttle::{START_INTERVAL_COUNT, Sample, Throttle, WriteTotals};
+use tidemark_catalog::Catalog;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_protocol::backpressure::{ThrottleDescription, WriteLimit, WriteLimits, WriteUsage};
 use tidemark_repr::{CollectionId, NodeId, PartitionId, Timestamp};
@@ -125,7 +124,6 @@ impl TableState {
 }
 
 struct ViewState {
-    pub shared_stage: Option<CollectionId>,
     revision: tidemark_catalog::Revision,
     id: CollectionId,
     inputs: BTreeSet<CollectionId>,
@@ -138,9 +136,9 @@ struct ViewState {
 pub(crate) struct Backpressure {
     /// The tables that were written recently.
     tables: BTreeMap<CollectionId, TableState>,
-    /// The views and shared stages of `metadata_version`, each after its inputs.
+    /// The views of `catalog_version`, each after its inputs.
     views: Vec<ViewState>,
-    metadata_version: Option<u64>,
+    catalog_version: Option<u64>,
     /// The recent cuts with the times of their commits. Timestamps can jump, so they do not measure delays.
     cuts: VecDeque<(Timestamp, u64)>,
 }
@@ -193,7 +191,7 @@ impl Backpressure {
         if self.tables.is_empty() {
             return;
         }
-        self.track_views(reports.metadata);
+        self.track_views(&reports.metadata.catalog);
         let known_causes = self.list_causes();
         let views = measure_progress(&mut self.views, &known_causes, &self.cuts, reports);
         let get_write_rate = |id| {
@@ -216,10 +214,11 @@ impl Backpressure {
             if table.causes.len() < MIN_CAUSE_COUNT {
                 table.throttle.remove_limit();
             }
+            // The slowest view can be an outlier among the causes.
             // Of the views that share a core, the one that runs last shows its utilization.
             let max_percent = table.causes.iter().filter_map(|id| Some(views.get(id)?.utilization_percent)).max();
             let find_progress = |id| views.get(id).map(|view| view.delay_ms).zip(max_percent);
-            let progress = select_controlling_cause(&table.causes, &views).map_or(Some((0, 0)), find_progress);
+            let progress = table.causes.get(MIN_CAUSE_COUNT - 1).map_or(Some((0, 0)), find_progress);
             let (delay_ms, utilization_percent) = progress.unzip();
             let build_sample = |(delay_ms, utilization_percent)| Sample {
                 now_ms,
@@ -247,36 +246,22 @@ impl Backpressure {
         throttled.flat_map(|table| table.causes.iter().copied()).collect()
     }
 
-    fn track_views(&mut self, metadata: &Metadata) {
-        let catalog = &metadata.catalog;
-        if self.metadata_version.replace(metadata.version) == Some(metadata.version) {
+    fn track_views(&mut self, catalog: &Catalog) {
+        if self.catalog_version.replace(catalog.get_version()) == Some(catalog.get_version()) {
             return;
         }
         let mut known = BTreeMap::from_iter(self.views.drain(..).map(|view| (view.id, view)));
-        let find_stage = |view| metadata.layouts.get(&view)?.get_current().get_shared_stage();
-        let mut listed_stages = BTreeSet::new();
         let views = catalog
             .list_items_in_dependency_order()
-            .flat_map(|item| {
-                find_stage(item.id)
-                    .filter(|id| listed_stages.insert(*id))
-                    .and_then(|id| catalog.get_item(id))
-                    .into_iter()
-                    .chain([item])
-            })
             .filter_map(|item| Some((item.id, item.revision, item.as_materialized_view()?)));
         self.views.extend(views.map(|(id, revision, view)| {
-            known
-                .remove(&id)
-                .filter(|state| (state.revision, state.shared_stage) == (revision, find_stage(id)))
-                .unwrap_or_else(|| ViewState {
-                    revision,
-                    id,
-                    shared_stage: find_stage(id),
-                    inputs: view.plan.list_collections().into_iter().chain(find_stage(id)).collect(),
-                    tables: catalog.list_base_tables(id),
-                    cost: ChangeCost::default(),
-                })
+            known.remove(&id).filter(|state| state.revision == revision).unwrap_or_else(|| ViewState {
+                revision,
+                id,
+                inputs: view.plan.list_collections(),
+                tables: catalog.list_base_tables(id),
+                cost: ChangeCost::default(),
+            })
         }));
     }
 

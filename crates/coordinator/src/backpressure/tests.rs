@@ -121,47 +121,6 @@ fn an_overload_settles_near_the_capacity_and_its_limit_ends() {
 }
 
 #[test]
-fn a_steep_overload_of_slow_views_stays_limited_until_its_first_measurement() {
-    let trace = Model { normal_load: 0.0, load: 30.0, commit_row_count: CAPACITY / 8.0, ..HEALTHY }.simulate_writes();
-    assert!(trace.find_max_delay_ms(0..END_MS) < 14_000 && trace.measure_load(OVERLOAD_MS) >= 0.8);
-}
-
-#[test]
-fn one_low_measurement_does_not_collapse_a_limit() {
-    let mut throttle = Throttle::default();
-    throttle.adopt_limit(3_000.0, 0);
-    for (index, delay_ms) in (1..).zip([30, 30, 30, 60, 93, 146, 209, 287, 378, 468]) {
-        let written = WriteTotals { row_count: 300.0 * index as f64, commit_count: 12.0 * index as f64 };
-        let (now_ms, utilization_percent) = (100 * index, 100);
-        throttle.record_sample(
-            Sample { now_ms, written, processed_ms: now_ms - delay_ms, utilization_percent },
-            INTERVAL_MS,
-        );
-    }
-    assert!(throttle.get_limit().unwrap().capacity > 1_800.0, "{:?}", throttle.get_limit());
-}
-
-#[test]
-fn the_slowest_cause_controls_the_limit_only_beside_a_similar_one_on_its_worker() {
-    let (tables, ids) = (&[BUSY_TABLE].into(), [CollectionId(1), CollectionId(2)]);
-    let build_view = |(worker, cost_us)| ViewProgress {
-        tables,
-        worker: NodeId(worker),
-        delay_ms: 500,
-        utilization_percent: 100,
-        input_backlog_ms: 0,
-        silence_ms: 0,
-        cost_us,
-        has_regressed: false,
-    };
-    for (slowest, expected_index) in [((1, 1.5), 0), ((1, 3.0), 1), ((2, 1.0), 1)] {
-        let views = ids.into_iter().zip([slowest, (1, 1.0)].map(build_view)).collect();
-        assert_eq!(select_controlling_cause(&ids, &views), Some(&ids[expected_index]));
-        assert_eq!(select_controlling_cause(&ids[..1], &views), None);
-    }
-}
-
-#[test]
 fn a_pause_of_the_views_neither_ends_a_limit_nor_adds_more_than_twice_its_duration() {
     for (pause_ms, has_heartbeats) in [(1_000, false), (2_200, false), (10_000, false), (2_200, true), (6_000, true)] {
         let model = Model { load: 10.0, pause_ms, has_heartbeats, ..HEALTHY };

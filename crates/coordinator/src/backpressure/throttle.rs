@@ -13,7 +13,6 @@
 
 use std::collections::VecDeque;
 
-use tidemark_protocol::load::SATURATED_PERCENT;
 use tidemark_repr::planted;
 
 use super::causes::get_tolerated_delay_ms;
@@ -36,14 +35,10 @@ const MAX_MEASUREMENT_MS: u64 = 2_000;
 /// A drain changes the delay by twice this much in [`MAX_MEASUREMENT_MS`].
 const MIN_DELAY_CHANGE_MS: u64 = 200;
 /// The relative change of the estimated capacity per second: while the views are behind and no rate is measured yet, while
-/// they keep up, and once they have kept up for [`MAX_MEASUREMENT_MS`] unsaturated or their utilization is below [`IDLE_PERCENT`].
+/// they keep up, and once they have kept up for [`MAX_MEASUREMENT_MS`] or their utilization is below [`IDLE_PERCENT`].
 const DECREASE_RATE: f64 = -0.3;
 const SLOW_INCREASE_RATE: f64 = 0.06;
 const FAST_INCREASE_RATE: f64 = 0.5;
-/// No measurement lowers the capacity faster than this.
-const FAST_DECREASE_RATE: f64 = -1.0;
-/// Saturated views must keep up for this long before their limit rises fast.
-const MAX_SLOW_INCREASE_MS: u64 = 8_000;
 const IDLE_PERCENT: u8 = 75;
 /// A view with this utilization has not waited for input.
 const BUSY_PERCENT: u8 = 98;
@@ -213,7 +208,8 @@ impl Throttle {
     fn lower_limit(&mut self, limit: Limit, elapsed_seconds: f64, sample: Sample) -> Option<Limit> {
         let now_ms = sample.now_ms;
         let next = match self.measure_achieved_rate(now_ms) {
-            None if limit.is_provisional => Some(self.lower_provisional_limit(limit, elapsed_seconds, now_ms)),
+            None if limit.is_provisional && self.get_stall_ms(now_ms) < STALL_TIMEOUT_MS => return Some(limit),
+            None if limit.is_provisional => None,
             None => {
                 let utilization = f64::from(self.measure_utilization_percent(now_ms).max(1)) / 100.0;
                 let decreased_capacity = limit.capacity * (DECREASE_RATE * elapsed_seconds).exp();
@@ -222,12 +218,7 @@ impl Throttle {
                 let capacity = if is_queue_at_view { self.measure_write_rate(1000, now_ms) / utilization } else { 0.0 };
                 self.build_drain_limit(capacity.clamp(decreased_capacity, limit.capacity), limit.started_ms)
             }
-            Some(capacity) if limit.is_provisional => self.build_drain_limit(capacity, limit.started_ms),
-            // Views that share a core finish their steps together, so one measurement can miss most of their progress.
-            Some(capacity) => {
-                let min_capacity = limit.capacity * (FAST_DECREASE_RATE * elapsed_seconds).exp();
-                self.build_drain_limit(capacity.max(min_capacity), limit.started_ms)
-            }
+            Some(capacity) => self.build_drain_limit(capacity, limit.started_ms),
         };
         // The delay shows the effect of a limit only once the views have reached the writes that it has admitted.
         let period_ms = MAX_MEASUREMENT_MS + 2 * sample.get_delay_ms();
@@ -244,17 +235,6 @@ impl Throttle {
             self.get_stall_ms(now_ms) < STALL_TIMEOUT_MS + expected_step_ms.min(MAX_EXPECTED_STEP_MS)
         };
         next.filter(has_progress).or_else(|| self.relax_limit(limit, elapsed_seconds, now_ms))
-    }
-
-    /// A share of a steep surge can be several times the capacity, so it decays to the healthy rate until that is measured.
-    fn lower_provisional_limit(&self, limit: Limit, elapsed_seconds: f64, now_ms: u64) -> Limit {
-        if now_ms < limit.started_ms + 2 * MIN_MEASUREMENT_MS {
-            return limit;
-        }
-        let backlog = self.get_backlog();
-        let min_capacity = self.get_healthy_rate().max(backlog.row_count / backlog.commit_count).min(limit.capacity);
-        let capacity = min_capacity.max(limit.capacity * (FAST_DECREASE_RATE * elapsed_seconds).exp());
-        Limit { rows_per_second: capacity, capacity, ..limit }
     }
 
     /// Raises a `limit` that does not help its views. If they recover meanwhile, it is still near their capacity.
@@ -282,11 +262,8 @@ impl Throttle {
         }
         let period_ms = if limit.is_provisional { MIN_MEASUREMENT_MS } else { MAX_MEASUREMENT_MS };
         let is_settled = now_ms >= self.last_behind_ms + period_ms;
-        // A fast rise would give views that are nearly saturated a backlog beyond the lag bound before it shows.
-        let may_be_faster = is_settled && self.measure_utilization_percent(now_ms) < SATURATED_PERCENT
-            || now_ms >= self.last_behind_ms + MAX_SLOW_INCREASE_MS;
         let increase_rate =
-            if may_be_faster || is_idle || limit.is_provisional { FAST_INCREASE_RATE } else { SLOW_INCREASE_RATE };
+            if is_settled || is_idle || limit.is_provisional { FAST_INCREASE_RATE } else { SLOW_INCREASE_RATE };
         // The views have processed all of that, including what preceded the limit.
         let min_capacity = if limit.is_provisional { self.measure_write_rate(MAX_MEASUREMENT_MS, now_ms) } else { 0.0 };
         let capacity = min_capacity.max(limit.capacity * (increase_rate * elapsed_seconds).exp());

@@ -7,7 +7,7 @@ use tidemark_catalog::MaterializedView;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_expr::{RelationExpr, ScalarExpr};
 use tidemark_protocol::load::PartitionSize;
-use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId};
+use tidemark_repr::{LogId, NodeId, PartitionId};
 
 use super::operation::{Demand, Demands};
 use crate::loads::Cost;
@@ -22,14 +22,10 @@ const SCANNED_BYTES_PER_US: u64 = 2_000;
 const SENT_BYTES_PER_US: u64 = 300;
 /// A target passes this many through the operators of a view, or inserts them into a table.
 const LOADED_BYTES_PER_US: u64 = 120;
-/// A replica exports this much of its memory, and a target imports as much.
-const COPIED_BYTES_PER_US: u64 = 500;
 /// A view with a condition on a constant is assumed to read this fraction of its inputs.
 const FILTER_DIVISOR: u64 = 10;
 /// The resident memory of a log replica as a percentage of its rows, with the buffers of its transfer and of its log.
 const LOG_MEMORY_PERCENT: u64 = 150;
-/// A log replica needs no more for its rows, because the others can stay in files.
-const MAX_LOG_ROW_BYTES: u64 = 32 << 20;
 
 /// The properties of a view's definition that its cost depends on.
 struct PlanTraits {
@@ -94,43 +90,18 @@ impl CostModel<'_> {
         demands
     }
 
-    /// Estimates the copies with which each of `targets` builds a range of `state_bytes` from one of its replicas on `sources`.
-    pub(crate) fn estimate_copies(&self, state_bytes: u64, sources: &[NodeId], targets: &[NodeId]) -> Demands {
-        let estimate_demand = |transfer_bytes| Demand {
-            snapshot_cpu_us: START_CPU_US + transfer_bytes / COPIED_BYTES_PER_US,
-            transfer_bytes,
-            ..Demand::default()
-        };
-        let source_bytes = state_bytes * targets.len() as u64 / sources.len() as u64;
-        let sources = sources.iter().map(|node| (*node, estimate_demand(source_bytes)));
-        sources.chain(targets.iter().map(|node| (*node, estimate_demand(state_bytes)))).collect()
-    }
-
     /// Estimates a replica of `log` on `target`, which is copied from one of `sources` or else read from its disk.
     pub(crate) fn estimate_log_replica(&self, log: LogId, sources: &[NodeId], target: NodeId) -> Demands {
         let (mut demands, mut live_bytes, mut history_bytes) = (Demands::new(), 0, 0);
-        for (partition, _) in self.metadata.catalog.list_stored_partitions().filter(|(_, other)| *other == log) {
+        let tables = self.metadata.catalog.list_items().filter(|item| item.as_table().is_some());
+        let partitions = tables.flat_map(|table| self.metadata.list_partitions(table.id));
+        for partition in partitions.filter(|partition| self.metadata.get_log(*partition) == Some(log)) {
             let size = self.loads.get_size(self.metadata, partition);
             (live_bytes, history_bytes) = (live_bytes + size.live_bytes, history_bytes + size.history_bytes);
         }
         self.add_sources(&mut demands, sources, 0, live_bytes);
-        let memory_bytes = MAX_LOG_ROW_BYTES.min(live_bytes * LOG_MEMORY_PERCENT / 100) + history_bytes;
+        let memory_bytes = live_bytes * LOG_MEMORY_PERCENT / 100 + history_bytes;
         *demands.entry(target).or_default() += Demand { memory_bytes, ..estimate_target(live_bytes) };
-        demands
-    }
-
-    /// Estimates a copy of `table` with one partition for each element of `targets`, which lists its replicas.
-    pub(crate) fn estimate_table_copy(&self, table: CollectionId, targets: &[Vec<NodeId>]) -> Demands {
-        let (mut demands, mut partition_bytes) = (Demands::new(), 0);
-        for partition in self.metadata.list_partitions(table) {
-            let live_bytes = self.loads.get_size(self.metadata, partition).live_bytes;
-            self.add_sources(&mut demands, self.metadata.get_replicas(partition), live_bytes, live_bytes);
-            partition_bytes += live_bytes / targets.len() as u64;
-        }
-        let memory_bytes = partition_bytes.min(MAX_LOG_ROW_BYTES / targets.len().max(1) as u64);
-        for node in targets.iter().flatten() {
-            *demands.entry(*node).or_default() += Demand { memory_bytes, ..estimate_target(partition_bytes) };
-        }
         demands
     }
 

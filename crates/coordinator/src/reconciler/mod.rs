@@ -32,7 +32,6 @@ pub(crate) use operation::{Action, Demand, Operation, Proposals, Replica};
 use crate::generations::{GenerationPolicy, Review};
 use crate::metadata_draft::MetadataDraft;
 use crate::placement::{WorkerHealth, build_log_operation, is_up, place_logs};
-use crate::table_moves::{adopt_move, propose_moves, settle_moves};
 use crate::view_placement::{build_hydration, place_views};
 use budget::Budget;
 use operation::Priority;
@@ -118,9 +117,6 @@ impl Admission<'_> {
 
 /// Returns whether a generation that has been added to `metadata` makes `operation` impossible or useless.
 fn is_superseded(operation: &Operation, metadata: &Metadata) -> bool {
-    if let Subject::Table(_) = operation.subject {
-        return metadata.catalog.list_table_moves().next().is_some();
-    }
     let Subject::View(view, generation) = operation.subject else { return false };
     let layout = &metadata.layouts[&view];
     layout.get_generation(generation).is_none()
@@ -142,9 +138,6 @@ impl Reconciler {
     /// Adds the due changes of generations, views and logs to `draft`. Returns whether the replicas of a view have changed.
     pub(crate) fn review_placement(&mut self, review: &Review<impl WorkerHealth>, draft: &mut MetadataDraft) -> bool {
         draft.push_changes(crate::replacements::settle_replacements(review));
-        draft.push_changes(settle_moves(review));
-        let review = &Review { metadata: &draft.get_metadata().clone(), ..*review };
-        draft.push_changes(self.generations.sharing.review_stages(review));
         let review = &Review { metadata: &draft.get_metadata().clone(), ..*review };
         let (changes, repartitions) = self.generations.review_layouts(review);
         draft.push_changes(changes);
@@ -171,7 +164,6 @@ impl Reconciler {
         place_views(review, repartitions, &replaced, free_bytes.clone(), &mut proposals);
         let mut has_view_changes = !proposals.changes.is_empty();
         place_logs(review, &building, free_bytes, &mut proposals);
-        propose_moves(review, &mut proposals);
         draft.push_changes(proposals.changes);
 
         let earlier_count = self.running.len();
@@ -221,7 +213,6 @@ impl Reconciler {
         });
         let adopted = building.into_iter().filter_map(|(subject, replica)| match subject {
             Subject::Log(log) => Some(build_log_operation(review, log, Cause::Hydration, &[], replica.1)),
-            Subject::Table(table) => adopt_move(review, table),
             Subject::View(view, generation) => build_hydration(review, view, generation, replica),
         });
         self.running.extend(adopted.map(|operation| RunningOperation::new(operation, 0, now_ms)));

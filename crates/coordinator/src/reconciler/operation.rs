@@ -50,7 +50,7 @@ impl std::ops::AddAssign for Demand {
 /// The demand on each source and target.
 pub(crate) type Demands = BTreeMap<NodeId, Demand>;
 
-/// The index of a hash range, which is 0 for a log, and the worker of one of its replicas. A table has only its copier.
+/// The index of a hash range, which is 0 for a log, and the worker of one of its replicas.
 pub(crate) type Replica = (usize, NodeId);
 
 #[derive(Clone, Debug)]
@@ -77,9 +77,7 @@ impl Operation {
             Cause::MissingLane | Cause::SharedZone | Cause::Drain | Cause::PartitionsOption | Cause::MemoryShortage => {
                 Priority::Requested
             }
-            Cause::HighCost | Cause::LowCost | Cause::UnevenLoad | Cause::HotTable | Cause::SharedStage => {
-                Priority::Optional
-            }
+            Cause::HighCost | Cause::LowCost | Cause::UnevenLoad => Priority::Optional,
         }
     }
 

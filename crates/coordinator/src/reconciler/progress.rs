@@ -37,9 +37,6 @@ fn is_building(replica: &FrontierException) -> bool {
 pub(super) fn is_placed(metadata: &Metadata, subject: Subject, (index, node): Replica) -> bool {
     let nodes = match subject {
         Subject::Log(log) => metadata.logs.get(&log).map(|log| &log.replicas),
-        Subject::Table(table) => {
-            return metadata.catalog.get_table_move(table).is_some_and(|running| running.copier == node);
-        }
         Subject::View(view, generation) => {
             metadata.layouts.get(&view).and_then(|layout| layout.get_generation(generation)?.replicas.get(index))
         }
@@ -58,7 +55,6 @@ pub(super) fn list_building_replicas(metadata: &Metadata, frontiers: &FrontierMe
             None => (Subject::View(id.collection, id.generation), (id.index as usize, node)),
         }));
     }
-    replicas.extend(metadata.catalog.list_table_moves().map(|(id, running)| (Subject::Table(id), (0, running.copier))));
     replicas.retain(|(subject, replica)| is_placed(metadata, *subject, *replica));
     replicas
 }

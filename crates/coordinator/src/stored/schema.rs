@@ -59,11 +59,10 @@ fn trace_stored_types() -> serde_reflection::Result<Registry> {
     // Tracing covers all variants only of the enums that are listed, each after those that it contains.
     trace_types!(repr::datetime::IntervalField, ScalarType, repr::SqlResult<()>, tidemark_timeline::Lane);
     trace_types!(expr::Comparison, expr::Function, expr::ContextValue, expr::ScalarExpr);
-    trace_types!(expr::RegressionStatistic);
     trace_types!(expr::OrderStatistic, expr::FloatStatistic, expr::AggregateKind, expr::TableFunction);
     trace_types!(expr::FrameBound, expr::WindowExpr, expr::JoinKind, expr::RelationExpr);
     trace_types!(catalog::OrderOrigin, catalog::Privilege, catalog::ItemKind, catalog::IdKind, catalog::GrantTarget);
-    trace_types!(catalog::DefaultScope, catalog::MoveStep);
+    trace_types!(catalog::DefaultScope);
     trace_types!(
         catalog::RelationScope,
         catalog::CatalogCondition,
@@ -71,14 +70,7 @@ fn trace_stored_types() -> serde_reflection::Result<Registry> {
         catalog::StagingOp,
         catalog::CatalogOp
     );
-    trace_types!(
-        catalog::SslMode,
-        catalog::Connection,
-        catalog::Envelope,
-        catalog::Upstream,
-        catalog::SourceOp,
-        catalog::CatalogOp
-    );
+    trace_types!(catalog::SslMode, catalog::Upstream, catalog::SourceOp, catalog::CatalogOp);
     trace_types!(metadata::Role, metadata::NodeStatus, metadata::LayoutChange, metadata::MetadataChange);
     trace_types!(Command, State);
     // Private enums cannot be listed, so the schema has only their first variant.

@@ -53,8 +53,8 @@ fn a_worker_gets_no_replica_while_it_keeps_failing() {
         harness.run_for(4_000);
         harness.silent.clear();
     }
-    harness.send_report(added, Report::DiskFailure(true));
+    harness.send_report(added, Report::RemovalFailure(true));
     assert_eq!(harness.run_with_confirmations(25), 0);
-    harness.send_report(added, Report::DiskFailure(false));
+    harness.send_report(added, Report::RemovalFailure(false));
     assert_eq!(harness.run_with_confirmations(20), 6);
 }

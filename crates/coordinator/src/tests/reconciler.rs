@@ -244,24 +244,6 @@ fn rebuilds_run_in_turn_on_saturated_sources_and_an_endless_one_blocks_no_other(
 }
 
 #[test]
-fn copies_wait_for_the_cores_of_their_replicas_and_not_for_those_of_the_tables() {
-    for is_compute_busy in [false, true] {
-        let (mut harness, workers, ingest_workers) = start_with_replicas(&["a", "b", "c", "d", "e", "f"]);
-        let busy_nodes = if is_compute_busy { &workers[..] } else { &ingest_workers };
-        harness.capacities.extend(busy_nodes.iter().map(|node| (*node, build_capacity(1 << 8, 1000))));
-        harness.run_with_loads(3_000, |_, id, _| {
-            let mut load = build_load(id, 0);
-            load.statistics.state_bytes = 64 << 20;
-            load
-        });
-        harness.silent.insert(workers[0]);
-        harness.run_without_hydration(5_000);
-        let wait = is_compute_busy.then_some(WaitReason::Cpu);
-        assert_eq!(harness.list_states(), [None, None, wait].map(|wait| (Cause::LostRedundancy, wait)));
-    }
-}
-
-#[test]
 fn a_generation_is_built_in_one_lane_after_the_other() {
     let (mut harness, ..) = start_with_replicas(&["docks"]);
     harness.report_scans(1 << 20, 0);

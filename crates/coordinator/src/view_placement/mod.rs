@@ -76,7 +76,7 @@ pub(crate) fn place_views(
         free_bytes,
     };
     let mut ranges_by_cluster = BTreeMap::<ClusterId, Vec<Range>>::new();
-    for item in metadata.catalog.list_maintained_views() {
+    for item in metadata.catalog.list_items() {
         let Some(layout) = metadata.layouts.get(&item.id) else { continue };
         for generation in layout.list_generations() {
             let item = metadata.catalog.find_generation_definition(item.id, generation).map_or(item, |(_, item)| item);

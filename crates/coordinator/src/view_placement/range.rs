@@ -126,19 +126,7 @@ impl Range<'_> {
         cause: Cause,
         nodes: &[NodeId],
     ) -> Operation {
-        let is_source =
-            |node: &NodeId| cause > Cause::LostLastReplica && !nodes.contains(node) && is_up(costs.metadata, *node);
-        let mut demands = match &Vec::from_iter(self.get_replicas().iter().copied().filter(is_source))[..] {
-            // A new leader may not know the size yet, and must not take the copy for free.
-            sources @ [_, ..] if self.required.state_bytes > 0 => {
-                costs.estimate_copies(self.required.state_bytes, sources, nodes)
-            }
-            _ => costs.estimate_snapshots(self.view, self.generation.get_range_count(), nodes),
-        };
-        if cause == Cause::UnevenLoad {
-            // A move must not wait for spare cores on the worker that it relieves.
-            demands.retain(|node, _| nodes.contains(node));
-        }
+        let mut demands = costs.estimate_snapshots(self.view, self.generation.get_range_count(), nodes);
         nodes.iter().for_each(|node| *demands.entry(*node).or_default() += self.get_steady_demand());
         // New views are built in both lanes, and a series of them must not keep a drain waiting.
         let is_replacement = self.generation.valid_from.is_none() || self.get_replicas().len() > workers.replica_count;

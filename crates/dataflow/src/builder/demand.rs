@@ -10,7 +10,7 @@ impl GraphBuilder {
     pub(super) fn propagate_demand(&mut self) {
         for node_index in (0..self.nodes.len()).rev() {
             let (earlier_nodes, later_nodes) = self.nodes.split_at_mut(node_index + 1);
-            let Node { operator, consumers, .. } = &mut earlier_nodes[node_index];
+            let Node { operator, consumers } = &mut earlier_nodes[node_index];
             mark_needed_columns(consumers, later_nodes, node_index + 1);
             if matches!(consumers.edges[..], [Edge::Result]) {
                 self.fused_result_columns

@@ -2,11 +2,11 @@
 //!
 //! Each stage appends one input's columns, so a column has the same index in every stage.
 
-use tidemark_expr::{JoinKey, JoinKind, RangeCondition, ScalarExpr};
+use tidemark_expr::{JoinKey, JoinKind, ScalarExpr};
 use tidemark_repr::SqlResult;
 
 use super::{GraphBuilder, Stream};
-use crate::operator::{InequalityJoin, IntervalJoin, Join, report_misplaced_mz_now, uses_mz_now};
+use crate::operator::{Join, report_misplaced_mz_now, uses_mz_now};
 
 /// One equivalence class while the chain is built.
 struct Class {
@@ -99,14 +99,8 @@ impl GraphBuilder {
         keys: &[JoinKey],
         residual: &[ScalarExpr],
     ) -> SqlResult<Stream> {
-        let find_condition = |predicate: &ScalarExpr| RangeCondition::from_marked(predicate, sides[0].get_arity());
-        let mut conditions = Vec::from_iter(residual.iter().filter_map(find_condition));
-        let other_predicates =
-            Vec::from_iter(residual.iter().filter(|predicate| find_condition(predicate).is_none()).cloned());
-        conditions.sort_by_key(|condition| condition.low_side);
-        let has_interval = conditions.iter().map(|condition| condition.low_side).eq([0, 1]);
         let (residual, filters) = match kind {
-            JoinKind::Inner if !has_interval => (&[][..], residual),
+            JoinKind::Inner => (&[][..], residual),
             _ => (residual, &[][..]),
         };
         let key_expressions = keys.iter().flat_map(|key| [&key.left, &key.right]);
@@ -116,18 +110,6 @@ impl GraphBuilder {
         let arities = [sides[0].get_arity(), sides[1].get_arity()];
         let arity = arities[0] + usize::from(kind.has_right_columns()) * arities[1];
         let sides = sides.map(|side| self.consolidate_if_redundant(side));
-        if has_interval {
-            let create_join =
-                || Ok(IntervalJoin::new(kind, arities, keys, residual, [0, 1].map(|side| conditions[side].clone())));
-            return self.add_keyed_node(create_join, sides, arity);
-        }
-        if let (JoinKind::Inner, [condition @ RangeCondition { accepts_null: [false, false], .. }]) =
-            (kind, &conditions[..])
-        {
-            let joined =
-                self.add_keyed_node(|| Ok(InequalityJoin::new(arities, keys, condition.clone())), sides, arity)?;
-            return self.add_filter(joined, &other_predicates);
-        }
         let joined = self.add_keyed_node(|| Ok(Join::new(kind, arities, keys, residual)), sides, arity)?;
         self.add_filter(joined, filters)
     }

@@ -21,7 +21,6 @@ use crate::operator::{
     Consolidate, FlatMap, Keyed, KeyedOperator, Reduce, Scale, Sharded, Sharding, TemporalFilter, Threshold, TopK,
     Transform, Values, Window, report_misplaced_mz_now, uses_mz_now,
 };
-use crate::profile::{Cost, get_operator_name};
 use crate::result::Repetition;
 
 #[derive(Clone, Copy)]
@@ -242,9 +241,9 @@ impl GraphBuilder {
         Ok(self.add_node(TemporalFilter::new(&temporal, fallible)?, [filtered], arity))
     }
 
-    fn add_node<O: Operator + 'static>(
+    fn add_node(
         &mut self,
-        operator: O,
+        operator: impl Operator + 'static,
         inputs: impl IntoIterator<Item = Stream>,
         arity: usize,
     ) -> Stream {
@@ -256,12 +255,7 @@ impl GraphBuilder {
         for (port, producer) in producers.into_iter().enumerate() {
             self.add_edge(producer, Edge::Node { node_index, port });
         }
-        self.nodes.push(Node {
-            operator: Box::new(operator),
-            consumers: Consumers::new(arity),
-            name: get_operator_name::<O>(),
-            cost: Cost::default(),
-        });
+        self.nodes.push(Node { operator: Box::new(operator), consumers: Consumers::new(arity) });
         Stream::new(Producer::Node(node_index), arity)
     }
 

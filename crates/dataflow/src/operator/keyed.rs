@@ -1,9 +1,5 @@
 //! The common part of operators that keep state per key.
 
-mod transfer;
-
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 use tidemark_columnar::ColumnBatch;
 use tidemark_expr::Mfp;
@@ -13,15 +9,14 @@ use super::operands::{OperandEvaluator, Updates};
 use super::stateless::find_only_copy;
 use crate::graph::{Operator, Output};
 use crate::state::KeyTable;
-use crate::transfer::{OperatorState, RangeColumns, StateReader, StateWriter};
 
 /// The table of the operator `O`.
 pub(crate) type Table<O> = KeyTable<<O as KeyedOperator>::State, <O as KeyedOperator>::Cell>;
 
 /// An operator whose state is a table from keys to a [`State`](Self::State) and some [`Cell`](Self::Cell)s.
 pub(crate) trait KeyedOperator: Send + Sized + 'static {
-    type State: Default + Send + Serialize + DeserializeOwned;
-    type Cell: Clone + Send + Serialize + DeserializeOwned;
+    type State: Default + Send;
+    type Cell: Clone + Send;
 
     /// See [`Operator::has_redundant_output`]. Most keyed operators emit net changes.
     const HAS_REDUNDANT_OUTPUT: bool = false;
@@ -63,27 +58,6 @@ pub(crate) trait KeyedOperator: Send + Sized + 'static {
     /// Takes over the state beyond the table's entries from `shard`, which has just completed a step
     /// for other keys.
     fn merge_shard(&mut self, _shard: Self) {}
-
-    /// Writes the state beyond the table's entries to each chunk of an export, or fails if that cannot be copied.
-    fn export_unkeyed_state(&self, _writer: &mut StateWriter) -> SqlResult<()> {
-        Ok(())
-    }
-
-    /// Reads what [`Self::export_unkeyed_state`] has written. The table may have only some of the exporter's entries.
-    fn import_unkeyed_state(&mut self, _reader: &mut StateReader) -> SqlResult<()> {
-        Ok(())
-    }
-
-    /// Accounts for the `state` of an entry that is imported.
-    fn record_imported_state(&mut self, _state: &Self::State) {}
-
-    /// Starts loading the heap memory of `state`.
-    fn prefetch_state(_state: &Self::State) {}
-
-    /// Lists the output columns that equal the part of the key at `key_index` in every row.
-    fn list_key_copies(&self, _key_index: usize) -> Vec<usize> {
-        Vec::new()
-    }
 }
 
 /// Runs a [`KeyedOperator`] as an [`Operator`].
@@ -94,18 +68,11 @@ pub(crate) struct Keyed<O: KeyedOperator> {
     inputs: Vec<Mfp>,
     /// One for each port, once the needed columns are set.
     operands: SmallVec<[OperandEvaluator; 2]>,
-    export: Option<Box<transfer::Export>>,
 }
 
 impl<O: KeyedOperator> Keyed<O> {
     pub fn new(operator: O, inputs: Vec<Mfp>) -> Self {
-        Self {
-            table: KeyTable::new(operator.create_cells()),
-            operator,
-            inputs,
-            operands: SmallVec::new(),
-            export: None,
-        }
+        Self { table: KeyTable::new(operator.create_cells()), operator, inputs, operands: SmallVec::new() }
     }
 
     pub fn get_key_arity(&self) -> usize {
@@ -134,9 +101,6 @@ impl<O: KeyedOperator> Keyed<O> {
 impl<O: KeyedOperator> Operator for Keyed<O> {
     fn push_batch(&mut self, port: usize, batch: &ColumnBatch, output: &mut Output) -> SqlResult<()> {
         self.operands[port].visit_operands(batch, output, |updates, _, output| {
-            if let Some(export) = &mut self.export {
-                export.record_updates(&self.operator, port, updates, &mut self.table);
-            }
             self.operator.apply_updates(port, updates, &mut self.table, output)
         })
     }
@@ -175,13 +139,5 @@ impl<O: KeyedOperator> Operator for Keyed<O> {
 
     fn count_entries(&self) -> usize {
         self.table.get_entry_count()
-    }
-
-    fn get_state(&mut self) -> OperatorState<'_> {
-        OperatorState::Transferable(self)
-    }
-
-    fn map_range_columns(&self, inputs: &[RangeColumns]) -> Option<RangeColumns> {
-        self.find_output_range_columns(inputs)
     }
 }

@@ -1,9 +1,6 @@
 //! The operators. Each keeps only what it needs to turn input changes into output changes.
 
-mod inequality_join;
-mod interval_join;
 mod join;
-mod join_keys;
 mod keyed;
 mod operands;
 mod reduce;
@@ -13,12 +10,8 @@ mod temporal_filter;
 mod threshold;
 mod top_k;
 mod window;
-mod window_frame;
 mod window_function;
-mod window_prefix;
 
-pub(crate) use inequality_join::InequalityJoin;
-pub(crate) use interval_join::IntervalJoin;
 pub(crate) use join::Join;
 pub(crate) use keyed::{Keyed, KeyedOperator};
 pub(crate) use reduce::Reduce;

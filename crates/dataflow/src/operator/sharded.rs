@@ -14,9 +14,7 @@ use std::pin::Pin;
 use async_channel::{Receiver, Sender, bounded};
 use tidemark_columnar::{ColumnBatch, KeyHasher, Selection};
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::hash::shorten_hash;
 use tidemark_repr::memory::BlockCacheScope;
-use tidemark_repr::memory::get_thread_net_bytes;
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Diff, RowBatch, SqlError, SqlResult, WorkingSet};
 
@@ -24,7 +22,7 @@ use super::keyed::{Keyed, KeyedOperator};
 use super::operands::{OperandEvaluator, Updates};
 use crate::graph::{BATCH_BYTES, Consumers, Edge, Operator, Output, Step};
 use crate::result::Repetition;
-use crate::transfer::{OperatorState, RangeColumns};
+use crate::state::shorten_hash;
 
 /// The size in memory from which the updates of a shard are sent.
 const INPUT_CHUNK_BYTES: usize = 128 << 10;
@@ -68,8 +66,6 @@ enum Event<O: KeyedOperator> {
     Finished {
         keyed: Box<Keyed<O>>,
         errors: HashMap<SqlError, Diff>,
-        /// What its thread has allocated minus what it has freed.
-        byte_count: isize,
     },
     Failed(SqlError),
 }
@@ -191,8 +187,7 @@ impl<O: KeyedOperator> ShardSet<O> {
                     shard.pending_chunk_count -= 1;
                 }
             }
-            Event::Finished { keyed, errors, byte_count } => {
-                output.step.meter.adopt_bytes(byte_count);
+            Event::Finished { keyed, errors } => {
                 errors.into_iter().try_for_each(|(error, diff)| output.emit_error(error, diff))?;
                 return Ok(Some(keyed));
             }
@@ -227,7 +222,6 @@ fn run_shard<O: KeyedOperator>(
 ) -> SqlResult<()> {
     let (events, memory) = (events.clone(), step.memory.clone());
     let _scopes = (memory.enter(), BlockCacheScope::enter());
-    let start_bytes = get_thread_net_bytes();
     let send_event =
         move |event| wait_for(executor, events.send(event)).map_err(|_| SqlError::internal("the dataflow is dropped"));
     let send_rows = send_event.clone();
@@ -250,11 +244,7 @@ fn run_shard<O: KeyedOperator>(
     }
     keyed.flush_step(&mut output)?;
     send_event(Event::Rows(step.rows.finish_step()))?;
-    send_event(Event::Finished {
-        keyed: Box::new(keyed),
-        errors: step.errors,
-        byte_count: get_thread_net_bytes().wrapping_sub(start_bytes),
-    })
+    send_event(Event::Finished { keyed: Box::new(keyed), errors: step.errors })
 }
 
 impl<O: KeyedOperator> Operator for Sharded<O> {
@@ -296,13 +286,5 @@ impl<O: KeyedOperator> Operator for Sharded<O> {
 
     fn count_entries(&self) -> usize {
         self.merged.count_entries()
-    }
-
-    fn get_state(&mut self) -> OperatorState<'_> {
-        self.merged.get_state()
-    }
-
-    fn map_range_columns(&self, inputs: &[RangeColumns]) -> Option<RangeColumns> {
-        self.merged.map_range_columns(inputs)
     }
 }

@@ -7,7 +7,6 @@ use tidemark_repr::{Arena, Datum, Diff, Row, RowBatchBuilder, SqlResult, Working
 
 use crate::consolidation::take_consolidated;
 use crate::graph::{BATCH_BYTES, BATCH_ROWS, ColumnList, Operator, Output, RowEmitter, list_needed_columns};
-use crate::transfer::{OperatorState, RangeColumns, project_range_columns, select_range_columns};
 
 /// Encodes the rows of `batch`, with NULL for each column that is not needed.
 pub(super) fn pack_needed_columns(batch: &ColumnBatch, is_needed: &[bool]) -> PackedRows {
@@ -61,10 +60,6 @@ impl Operator for Values {
         }
         emitter.flush_rows(output)
     }
-
-    fn get_state(&mut self) -> OperatorState<'_> {
-        OperatorState::Empty
-    }
 }
 
 /// Multiplies the diffs of all its inputs: a union for the factor 1, a negation for -1.
@@ -87,14 +82,6 @@ impl Operator for Scale {
 
     fn has_redundant_output(&self, _: bool) -> bool {
         true
-    }
-
-    fn get_state(&mut self) -> OperatorState<'_> {
-        OperatorState::Empty
-    }
-
-    fn map_range_columns(&self, inputs: &[RangeColumns]) -> Option<RangeColumns> {
-        Some(select_range_columns(inputs)?.into_iter().map(|column| vec![column]).collect())
     }
 }
 
@@ -130,14 +117,6 @@ impl Operator for Consolidate {
     fn has_redundant_output(&self, _: bool) -> bool {
         false
     }
-
-    fn get_state(&mut self) -> OperatorState<'_> {
-        OperatorState::Empty
-    }
-
-    fn map_range_columns(&self, inputs: &[RangeColumns]) -> Option<RangeColumns> {
-        inputs.first().cloned()
-    }
 }
 
 /// Maps, filters and projects.
@@ -145,13 +124,11 @@ pub(crate) struct Transform {
     evaluator: BatchEvaluator,
     /// The ascending output columns that `evaluator` omits, because they are copies that no consumer needs.
     omitted_columns: Vec<usize>,
-    /// The projection with those columns.
-    projection: Vec<usize>,
 }
 
 impl Transform {
     pub fn new(mfp: Mfp) -> Self {
-        Self { projection: mfp.projection.clone(), evaluator: BatchEvaluator::new(mfp), omitted_columns: Vec::new() }
+        Self { evaluator: BatchEvaluator::new(mfp), omitted_columns: Vec::new() }
     }
 }
 
@@ -191,14 +168,6 @@ impl Operator for Transform {
 
     fn list_input_columns(&self, _: usize, _: &[bool]) -> Vec<usize> {
         Vec::from_iter(self.evaluator.get_mfp().list_input_columns())
-    }
-
-    fn get_state(&mut self) -> OperatorState<'_> {
-        OperatorState::Empty
-    }
-
-    fn map_range_columns(&self, inputs: &[RangeColumns]) -> Option<RangeColumns> {
-        Some(project_range_columns(&inputs[0], &self.projection))
     }
 }
 
@@ -290,13 +259,5 @@ impl Operator for FlatMap {
 
     fn list_input_columns(&self, _: usize, is_needed: &[bool]) -> Vec<usize> {
         list_needed_columns(&is_needed[..self.input_arity]).chain(self.read_columns.iter().copied()).collect()
-    }
-
-    fn get_state(&mut self) -> OperatorState<'_> {
-        OperatorState::Empty
-    }
-
-    fn map_range_columns(&self, inputs: &[RangeColumns]) -> Option<RangeColumns> {
-        inputs.first().cloned()
     }
 }

@@ -8,8 +8,6 @@
 //! Future updates wait in a schedule, where a retraction cancels its insertion, so the state is
 //! bounded by the live rows.
 
-mod transfer;
-
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
@@ -23,14 +21,11 @@ use tidemark_repr::{Arena, Datum, Diff, RowRef, SqlError, SqlResult, Timestamp};
 use super::stateless::{list_read_columns, pack_needed_columns};
 use crate::graph::{Operator, Output, RowEmitter, list_needed_columns};
 use crate::state::RowMultiset;
-use crate::transfer::{OperatorState, RangeColumns};
 
 /// Creates the error for a use of `mz_now()` that is not a temporal filter.
 pub(crate) fn report_misplaced_mz_now() -> SqlError {
-    SqlError::unsupported("this use of mz_now(), now() or current_date in a materialized view or subscription").with_hint(
-        "Compare it with an expression of the row, in WHERE, HAVING or FILTER. Add an interval of months, or of days outside \
-         UTC, to that expression instead.",
-    )
+    SqlError::unsupported("this use of mz_now() in a materialized view or subscription")
+        .with_hint("Compare mz_now() with an expression of the row, in a condition of WHERE or HAVING.")
 }
 
 type Breakpoints = SmallVec<[Timestamp; 4]>;
@@ -41,19 +36,10 @@ struct Schedule {
     /// No multiset is empty.
     rows: BTreeMap<Timestamp, RowMultiset>,
     errors: BTreeMap<(Timestamp, SqlError), Diff>,
-    export: Option<Box<transfer::Export>>,
 }
 
 impl Schedule {
-    fn get_first_timestamp(&self) -> Option<Timestamp> {
-        let Self { rows, errors, .. } = self;
-        rows.keys().next().into_iter().chain(errors.keys().next().map(|(timestamp, _)| timestamp)).min().copied()
-    }
-
     fn add_update(&mut self, timestamp: Timestamp, result: Result<&RowRef, &SqlError>, diff: Diff) {
-        if let Some(export) = &mut self.export {
-            export.record_update(timestamp, result, diff);
-        }
         match result {
             Ok(row) => match self.rows.entry(timestamp) {
                 Entry::Vacant(entry) => entry.insert(RowMultiset::default()).update_row(row, diff, 0),
@@ -186,18 +172,11 @@ impl Operator for TemporalFilter {
     }
 
     fn get_next_wakeup(&self) -> Option<Timestamp> {
-        self.schedule.get_first_timestamp()
+        let Schedule { rows, errors } = &self.schedule;
+        rows.keys().next().into_iter().chain(errors.keys().next().map(|(timestamp, _)| timestamp)).min().copied()
     }
 
     fn count_entries(&self) -> usize {
         self.schedule.rows.values().map(RowMultiset::get_row_count).sum::<usize>() + self.schedule.errors.len()
-    }
-
-    fn get_state(&mut self) -> OperatorState<'_> {
-        OperatorState::Transferable(&mut self.schedule)
-    }
-
-    fn map_range_columns(&self, inputs: &[RangeColumns]) -> Option<RangeColumns> {
-        inputs.first().cloned()
     }
 }

@@ -65,8 +65,4 @@ impl KeyedOperator for Threshold {
         }
         emitter.flush_rows(output)
     }
-
-    fn list_key_copies(&self, key_index: usize) -> Vec<usize> {
-        vec![key_index]
-    }
 }

@@ -10,7 +10,6 @@
 
 use std::cmp::Ordering;
 
-use serde::{Deserialize, Serialize};
 use tidemark_columnar::PackedRows;
 use tidemark_expr::{ColumnOrder, Mfp, ScalarExpr};
 use tidemark_repr::hash::HashMap;
@@ -23,7 +22,6 @@ use super::operands::Updates;
 use crate::consolidation::take_consolidated;
 use crate::graph::Output;
 use crate::state::{OrderedMultiset, PackedEntries, PackedEntry, SortEntry, SortEntryPacker, split_sort_entry};
-use crate::transfer::StateWriter;
 
 /// Adding a row to a tier, which is an ordered tree, costs about this many hash operators.
 const TIER_COST_FACTOR: usize = 4;
@@ -37,7 +35,6 @@ const REST: usize = 2;
 type Tiers = [OrderedMultiset; 3];
 
 /// The sort entries of one group. Every multiplicity is positive.
-#[derive(Serialize, Deserialize)]
 pub(crate) enum GroupRows {
     Sorted(PackedEntries),
     Tiered(Box<Tiers>),
@@ -284,7 +281,12 @@ impl KeyedOperator for TopK {
     fn apply_updates(&mut self, _: usize, updates: Updates, groups: &mut Table<Self>, _: &mut Output) -> SqlResult<()> {
         let (key_columns, columns) = updates.columns.split_at(self.get_key_arity());
         let group_ids = groups.find_or_insert_keys(key_columns, updates.diffs.len()).entries;
-        group_ids.iter().for_each(|group_id| Self::prefetch_state(&groups.get_slot(*group_id).value));
+        for group_id in &group_ids {
+            match &groups.get_slot(*group_id).value {
+                GroupRows::Sorted(entries) => entries.prefetch_entries(),
+                GroupRows::Tiered(tiers) => prefetch_value(&**tiers),
+            }
+        }
         let rows = PackedRows::pack_columns(columns, updates.diffs.len());
         let mut entries = PackedRows::with_capacity(group_ids.len(), 2 * rows.get_byte_size());
         for (index, (row, group_id)) in rows.iter().zip(&group_ids).enumerate() {
@@ -327,23 +329,5 @@ impl KeyedOperator for TopK {
 
     fn merge_shard(&mut self, shard: Self) {
         self.early_retractions.extend(shard.early_retractions);
-    }
-
-    fn export_unkeyed_state(&self, _: &mut StateWriter) -> SqlResult<()> {
-        match self.early_retractions.is_empty() {
-            true => Ok(()),
-            false => Err(SqlError::unsupported("exporting a top-k of rows with negative multiplicities")),
-        }
-    }
-
-    fn prefetch_state(rows: &GroupRows) {
-        match rows {
-            GroupRows::Sorted(entries) => entries.prefetch_entries(),
-            GroupRows::Tiered(tiers) => prefetch_value(&**tiers),
-        }
-    }
-
-    fn list_key_copies(&self, key_index: usize) -> Vec<usize> {
-        vec![self.group_key[key_index]]
     }
 }

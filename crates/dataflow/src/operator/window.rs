@@ -4,13 +4,12 @@
 //! After a change the functions are evaluated again and only the differences are emitted.
 //!
 //! If every function reads only rows within a fixed distance (`lag`, `lead`, `ROWS` frames), only
-//! the neighbourhood of each change is evaluated. Ranks and running totals are evaluated from the
-//! first change on, after a [`Prefix`]. Any other function needs the whole window partition.
+//! the neighbourhood of each change is evaluated. Otherwise one change can alter every row of its
+//! window partition, as for `rank`, and the whole window partition is evaluated once per step.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidemark_columnar::PackedRows;
 use tidemark_expr::{ColumnOrder, Mfp, WindowExpr};
@@ -20,26 +19,19 @@ use tidemark_repr::{Diff, Key, Row, SqlResult};
 use super::keyed::{KeyedOperator, Table};
 use super::operands::Updates;
 use super::window_function::{WindowFunctions, find_reach};
-use super::window_prefix::{Prefix, find_reach_after_prefix};
 use crate::graph::{Output, RowEmitter};
 use crate::state::{EntryId, SortEntryPacker};
 
-/// A smaller window partition is evaluated whole, which costs less than the memory of its prefix.
-const MIN_PREFIXED_ROW_COUNT: usize = 16;
-
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Copies {
-    pub count: Diff,
+#[derive(Default)]
+struct Copies {
+    count: Diff,
     emitted: SmallVec<[SqlResult<Row>; 1]>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct WindowPartition {
     rows: BTreeMap<Key, Copies>,
     changed_entries: Vec<Key>,
-    /// The next change derives it again if it is missing.
-    #[serde(skip)]
-    prefix: Option<Box<Prefix>>,
 }
 
 /// Appends one column per window function.
@@ -49,8 +41,6 @@ pub(crate) struct Window {
     functions: WindowFunctions,
     /// The greatest distance at which a row affects another's output, if there is one.
     reach: Option<usize>,
-    /// The same for the rows after a [`Prefix`], apart from peers.
-    reach_after_prefix: Option<usize>,
     entry_packer: SortEntryPacker,
     changed_partitions: Vec<EntryId>,
     /// What the rows will take once each copy has its output. It refuses a huge multiplicity before that is allocated.
@@ -70,15 +60,12 @@ impl Window {
         peer_order: &[ColumnOrder],
         functions: &[WindowExpr],
     ) -> Self {
-        let find_greatest = |find: fn(&WindowExpr) -> Option<usize>| {
-            functions.iter().try_fold(0, |greatest, function| Some(find(function)?.max(greatest)))
-        };
+        let mut reaches = functions.iter().map(find_reach);
         Self {
             input_arity,
             partition_key: partition_key.to_vec(),
             functions: WindowFunctions { functions: functions.to_vec(), order: order.to_vec() },
-            reach: find_greatest(find_reach),
-            reach_after_prefix: find_greatest(find_reach_after_prefix),
+            reach: reaches.try_fold(0, |greatest, reach| Some(reach?.max(greatest))),
             entry_packer: SortEntryPacker::new(&[order, peer_order].concat()),
             changed_partitions: Vec::new(),
             row_bytes: 0,
@@ -103,20 +90,11 @@ impl Window {
             for entry in &changed_entries {
                 partition.update_neighbours(entry, reach, &self.functions, emitter, output)?;
             }
-        } else if let Some(reach) = self.reach_after_prefix.filter(|_| row_count >= MIN_PREFIXED_ROW_COUNT)
-            && let Some(entry) = changed_entries.iter().min()
-        {
-            let prefix = partition.prefix.get_or_insert_with(|| Box::new(Prefix::new(&self.functions)));
-            let start = prefix.move_before(entry, 2 * reach, &partition.rows, &self.functions);
-            let mut rows = Vec::from_iter(partition.rows.range_mut(start..).filter(is_present));
-            // The first rows would read some of the prefix, and are out of the change's reach.
-            let updated = if prefix.row_count == 0 { 0 } else { reach }..rows.len();
-            update_outputs(&mut rows, updated, prefix, &self.functions, emitter, output)?;
         } else {
             charge_rows(row_count);
             let mut rows: Vec<_> = partition.rows.iter_mut().filter(is_present).collect();
             let all_rows = 0..rows.len();
-            update_outputs(&mut rows, all_rows, &Prefix::default(), &self.functions, emitter, output)?;
+            update_outputs(&mut rows, all_rows, &self.functions, emitter, output)?;
         }
         if row_count == 0 {
             partitions.remove_entry(partition_id);
@@ -160,16 +138,15 @@ impl WindowPartition {
             (self.rows.range_mut(bounds).filter(is_present)).take(preceding_count + 2 * reach + 1).collect();
         let end = rows.len().min(preceding_count + reach + 1);
         let updated = preceding_count.saturating_sub(reach)..end;
-        update_outputs(&mut rows, updated, &Prefix::default(), functions, emitter, output)
+        update_outputs(&mut rows, updated, functions, emitter, output)
     }
 }
 
-/// Evaluates `functions` as if `rows` were the rest of a window partition after `prefix`, and emits the changes of the
+/// Evaluates `functions` as if `rows` were a whole window partition, and emits the changes of the
 /// rows at the indexes `updated`.
 fn update_outputs(
     rows: &mut [(&Key, &mut Copies)],
     updated: Range<usize>,
-    prefix: &Prefix,
     functions: &WindowFunctions,
     emitter: &mut RowEmitter,
     output: &mut Output,
@@ -177,7 +154,7 @@ fn update_outputs(
     let entries: Vec<&[u8]> = (rows.iter())
         .flat_map(|(entry, copies)| std::iter::repeat_n(entry.as_bytes(), copies.count as usize))
         .collect();
-    let mut results = functions.evaluate_rows(&entries, prefix, output)?.into_iter();
+    let mut results = functions.evaluate_rows(&entries, output)?.into_iter();
     for (index, (_, copies)) in rows.iter_mut().enumerate() {
         charge_rows(1);
         let current: SmallVec<_> = results.by_ref().take(copies.count as usize).collect();
@@ -222,9 +199,6 @@ impl KeyedOperator for Window {
                 self.changed_partitions.push(partition_ids[index]);
             }
             let entry = Key::from_bytes(self.entry_packer.pack_entry(row, columns, index));
-            if let Some(prefix) = &mut partition.prefix {
-                prefix.truncate_at(&entry, &partition.rows, &self.functions);
-            }
             let copies = partition.rows.entry(entry.clone()).or_default();
             self.row_bytes -= measure_copies(&entry, copies.count);
             copies.count += updates.diffs[index];
@@ -246,14 +220,5 @@ impl KeyedOperator for Window {
 
     fn merge_shard(&mut self, shard: Self) {
         self.row_bytes += shard.row_bytes;
-    }
-
-    fn record_imported_state(&mut self, partition: &WindowPartition) {
-        self.row_bytes +=
-            partition.rows.iter().map(|(entry, copies)| measure_copies(entry, copies.count)).sum::<usize>();
-    }
-
-    fn list_key_copies(&self, key_index: usize) -> Vec<usize> {
-        vec![self.partition_key[key_index]]
     }
 }

@@ -4,13 +4,11 @@ use std::ops::Range;
 
 use tidemark_expr::{
     Accumulator, AggregateExpr, AggregateFunction, AggregateKind, ColumnOrder, FloatColumn, FloatSequence,
-    FloatStatistic, FrameBound, ScalarExpr, SortDirection, WindowExpr,
+    FloatStatistic, FrameBound, ScalarExpr, SortDirection, WindowExpr, WindowFrame,
 };
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Arena, Datum, Diff, Row, RowPacker, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Arena, Datum, Diff, Row, RowPacker, SqlResult};
 
-use super::window_frame::{InputRow, decode_rows, list_frames};
-use super::window_prefix::{InitialState, Prefix};
 use crate::graph::{Output, charge_row};
 use crate::state::split_sort_entry;
 
@@ -20,16 +18,24 @@ pub(super) fn find_reach(function: &WindowExpr) -> Option<usize> {
     let convert_offset = |offset: i64| u16::try_from(offset.unsigned_abs()).ok().map(usize::from);
     match function {
         WindowExpr::RowNumber | WindowExpr::Position | WindowExpr::Rank | WindowExpr::DenseRank => None,
-        WindowExpr::VariableFrame { .. } | WindowExpr::RangeFrame { .. } => None,
+        WindowExpr::VariableFrame { .. } => None,
         WindowExpr::Shift { offset, .. } => convert_offset(offset.as_literal()?.as_int()?),
-        WindowExpr::FirstValue(_, frame)
-        | WindowExpr::LastValue(_, frame)
-        | WindowExpr::NthValue { frame, .. }
-        | WindowExpr::Aggregate(_, frame) => match (frame.start, frame.end) {
-            (FrameBound::Rows(start), FrameBound::Rows(end)) => Some(convert_offset(start)?.max(convert_offset(end)?)),
-            _ => None,
-        },
+        WindowExpr::FirstValue(_, frame) | WindowExpr::LastValue(_, frame) | WindowExpr::Aggregate(_, frame) => {
+            match (frame.start, frame.end) {
+                (FrameBound::Rows(start), FrameBound::Rows(end)) => {
+                    Some(convert_offset(start)?.max(convert_offset(end)?))
+                }
+                _ => None,
+            }
+        }
     }
+}
+
+struct InputRow<'a> {
+    columns: Vec<Datum<'a>>,
+    /// The indexes of the rows with the same sort key.
+    peers: Range<usize>,
+    dense_rank: usize,
 }
 
 /// The functions of one window.
@@ -40,13 +46,11 @@ pub(super) struct WindowFunctions {
 }
 
 impl WindowFunctions {
-    /// Returns each row of the sorted `entries` followed by the values of the functions, or its error. The entries follow `prefix`.
-    pub fn evaluate_rows(&self, entries: &[&[u8]], prefix: &Prefix, output: &Output) -> SqlResult<Vec<SqlResult<Row>>> {
+    /// Returns each row of the sorted `entries` followed by the values of the functions, or its error.
+    pub fn evaluate_rows(&self, entries: &[&[u8]], output: &Output) -> SqlResult<Vec<SqlResult<Row>>> {
         let rows = decode_rows(entries, &self.order);
         let argument_arena = Arena::new();
-        let evaluators = self.functions.iter().enumerate().map(|(index, function)| {
-            Evaluator::new(function, prefix.resume_function(index, function)?, &rows, &argument_arena, output)
-        });
+        let evaluators = self.functions.iter().map(|function| Evaluator::new(function, &rows, &argument_arena, output));
         let mut evaluators = evaluators.collect::<SqlResult<Vec<_>>>()?;
         let mut packer = RowPacker::new();
         let mut arena = Arena::new();
@@ -71,12 +75,49 @@ impl WindowFunctions {
     }
 }
 
+fn decode_rows<'a>(entries: &[&'a [u8]], order: &[ColumnOrder]) -> Vec<InputRow<'a>> {
+    let decode_row = |entry: &&'a [u8]| {
+        let row = split_sort_entry(entry).1;
+        charge_row(row);
+        InputRow { columns: row.unpack(), peers: 0..0, dense_rank: 0 }
+    };
+    let are_peers = |left: &InputRow, right: &InputRow| {
+        order.iter().all(|item| left.columns[item.column] == right.columns[item.column])
+    };
+    let mut rows: Vec<_> = entries.iter().map(decode_row).collect();
+    let mut peers = 0..0;
+    for (group_index, peer_rows) in rows.chunk_by_mut(are_peers).enumerate() {
+        peers = peers.end..peers.end + peer_rows.len();
+        for row in peer_rows {
+            row.peers = peers.clone();
+            row.dense_rank = group_index + 1;
+        }
+    }
+    rows
+}
+
+/// Returns the indexes of the `frame` of the row at `index`. Both ends never decrease with `index`.
+fn find_frame(frame: &WindowFrame, rows: &[InputRow], index: usize) -> Range<usize> {
+    let add_offset = |base: usize, offset: i64| (base.saturating_add_signed(offset as isize)).min(rows.len());
+    let start = match frame.start {
+        FrameBound::Unbounded => 0,
+        FrameBound::Peers => rows[index].peers.start,
+        FrameBound::Rows(offset) => add_offset(index, offset),
+    };
+    let end = match frame.end {
+        FrameBound::Unbounded => rows.len(),
+        FrameBound::Peers => rows[index].peers.end,
+        FrameBound::Rows(offset) => add_offset(index + 1, offset),
+    };
+    start..end.max(start)
+}
+
 /// Returns the state of `statistic` after the `frame` of each row. As in PostgreSQL, it restarts when the frame's start moves.
 fn aggregate_floats(
     statistic: FloatStatistic,
-    initial_sequence: Option<FloatSequence>,
     arguments: &[SqlResult<Option<Vec<Datum<'_>>>>],
-    frames: &[Range<usize>],
+    frame: &WindowFrame,
+    rows: &[InputRow],
     output: &Output,
 ) -> SqlResult<Vec<FloatSequence>> {
     let (mut values, mut value_offsets) = (Vec::new(), vec![0]);
@@ -88,17 +129,14 @@ fn aggregate_floats(
         }
         value_offsets.push(values.len());
     }
-    let frames = Vec::from_iter(frames.iter().map(|frame| value_offsets[frame.start]..value_offsets[frame.end]));
+    let frames = (0..rows.len()).map(|index| find_frame(frame, rows, index));
+    let frames = Vec::from_iter(frames.map(|frame| value_offsets[frame.start]..value_offsets[frame.end]));
     let runs = Vec::from_iter(frames.chunk_by(|left, right| left.start == right.start));
-    let (column, mut sequences) = (FloatColumn::new(statistic, values), Vec::with_capacity(frames.len()));
+    let (column, mut sequences) = (FloatColumn::new(statistic, values), Vec::with_capacity(rows.len()));
     for runs in runs.chunks(FloatColumn::LANE_COUNT) {
         output.check_limits(0)?;
         let first_frames = Vec::from_iter(runs.iter().map(|run| run[0].clone()));
         for (run, mut sequence) in runs.iter().zip(column.aggregate_frames(&first_frames)) {
-            if let Some(initial_sequence) = initial_sequence {
-                sequence = initial_sequence;
-                column.push_range(&mut sequence, run[0].clone());
-            }
             sequences.push(sequence);
             for pair in run.windows(2) {
                 column.push_range(&mut sequence, pair[0].end..pair[1].end);
@@ -111,7 +149,7 @@ fn aggregate_floats(
 
 /// Returns the positions of the arguments of `aggregate` in `columns`, to which it appends computed ones.
 /// Returns `None` if the aggregate's filter rejects the row.
-pub(super) fn append_arguments<'a>(
+fn append_arguments<'a>(
     aggregate: &'a AggregateExpr,
     columns: &mut Vec<Datum<'a>>,
     arena: &'a Arena,
@@ -148,8 +186,7 @@ struct SlidingAggregate<'a> {
 impl<'a> SlidingAggregate<'a> {
     fn new(
         aggregate: &'a AggregateExpr,
-        initial_state: InitialState,
-        frames: &[Range<usize>],
+        frame: &WindowFrame,
         rows: &[InputRow<'a>],
         arena: &'a Arena,
         output: &Output,
@@ -167,12 +204,10 @@ impl<'a> SlidingAggregate<'a> {
         let arguments = rows.iter().zip(0..).map(|row| output.check_limits(0).map(|()| evaluate_arguments(row)));
         let arguments: Vec<_> = arguments.collect::<SqlResult<_>>()?;
         Ok(Self {
-            accumulator: initial_state
-                .accumulator
-                .unwrap_or_else(|| Accumulator::new(&function, aggregate.is_distinct)),
+            accumulator: Accumulator::new(&function, aggregate.is_distinct),
             sequences: match function.kind {
                 AggregateKind::Sequential(statistic) => {
-                    Some(aggregate_floats(statistic, initial_state.sequence, &arguments, frames, output)?)
+                    Some(aggregate_floats(statistic, &arguments, frame, rows, output)?)
                 }
                 _ => None,
             },
@@ -210,10 +245,6 @@ impl<'a> SlidingAggregate<'a> {
 struct Evaluator<'a> {
     function: &'a WindowExpr,
     rows: &'a [InputRow<'a>],
-    /// The frame of each row, if `function` has one. An error in one limit is that of all rows.
-    frames: SqlResult<Vec<Range<usize>>>,
-    /// What the rows before `rows` add to a rank.
-    rank_offset: i64,
     /// Present if `function` is an aggregate.
     sliding_aggregate: Option<SlidingAggregate<'a>>,
 }
@@ -221,37 +252,29 @@ struct Evaluator<'a> {
 impl<'a> Evaluator<'a> {
     fn new(
         function: &'a WindowExpr,
-        initial_state: InitialState,
         rows: &'a [InputRow<'a>],
         argument_arena: &'a Arena,
         output: &Output,
     ) -> SqlResult<Self> {
-        let (function, limits) = match function {
-            WindowExpr::RangeFrame { function, limits } => (&**function, Some(&**limits)),
-            _ => (function, None),
-        };
-        let frames = function.get_frame().map_or(Ok(Vec::new()), |frame| list_frames(frame, limits, rows));
-        let rank_offset = initial_state.rank_offset;
-        let sliding_aggregate = match (function, &frames) {
-            (WindowExpr::Aggregate(aggregate, _), Ok(frames)) => {
-                Some(SlidingAggregate::new(aggregate, initial_state, frames, rows, argument_arena, output)?)
+        let sliding_aggregate = match function {
+            WindowExpr::Aggregate(aggregate, frame) => {
+                Some(SlidingAggregate::new(aggregate, frame, rows, argument_arena, output)?)
             }
             _ => None,
         };
-        Ok(Self { function, rows, frames, rank_offset, sliding_aggregate })
+        Ok(Self { function, rows, sliding_aggregate })
     }
 
     fn evaluate_row<'b>(&'b mut self, index: usize, arena: &'b Arena) -> SqlResult<Datum<'b>> {
-        let (rows, mut frame) =
-            (self.rows, self.frames.as_ref().map_err(Clone::clone)?.get(index).cloned().unwrap_or_default());
+        let rows = self.rows;
         let evaluate_at = |expression: &'b ScalarExpr, index: Option<usize>| match index {
             Some(index) => expression.evaluate(&rows[index].columns, arena),
             None => Ok(Datum::Null),
         };
         match self.function {
-            WindowExpr::RowNumber | WindowExpr::Position => Ok(Datum::Int(self.rank_offset + index as i64 + 1)),
-            WindowExpr::Rank => Ok(Datum::Int(self.rank_offset + rows[index].peers.start as i64 + 1)),
-            WindowExpr::DenseRank => Ok(Datum::Int(self.rank_offset + rows[index].dense_rank as i64)),
+            WindowExpr::RowNumber | WindowExpr::Position => Ok(Datum::Int(index as i64 + 1)),
+            WindowExpr::Rank => Ok(Datum::Int(rows[index].peers.start as i64 + 1)),
+            WindowExpr::DenseRank => Ok(Datum::Int(rows[index].dense_rank as i64)),
             WindowExpr::Shift { is_lead, value, offset, default } => {
                 let Some(offset) = evaluate_at(offset, Some(index))?.as_int() else {
                     return Ok(Datum::Null);
@@ -262,19 +285,15 @@ impl<'a> Evaluator<'a> {
                     _ => evaluate_at(default, Some(index)),
                 }
             }
-            WindowExpr::FirstValue(value, _) => evaluate_at(value, frame.next()),
-            WindowExpr::LastValue(value, _) => evaluate_at(value, frame.next_back()),
-            WindowExpr::NthValue { value, position, .. } => match evaluate_at(position, Some(index))?.as_int() {
-                Some(..=0) => {
-                    Err(SqlError::new(SqlState(*b"22016"), "argument of nth_value must be greater than zero"))
-                }
-                position => evaluate_at(value, position.and_then(|position| frame.nth(position as usize - 1))),
-            },
-            WindowExpr::Aggregate(..) => {
-                self.sliding_aggregate.as_mut().expect("an aggregate has a state").evaluate_row(index, frame, arena)
-            }
-            WindowExpr::VariableFrame { .. } | WindowExpr::RangeFrame { .. } => {
-                Err(SqlError::internal("a window frame is not resolved"))
+            WindowExpr::FirstValue(value, frame) => evaluate_at(value, find_frame(frame, rows, index).next()),
+            WindowExpr::LastValue(value, frame) => evaluate_at(value, find_frame(frame, rows, index).next_back()),
+            WindowExpr::Aggregate(_, frame) => self
+                .sliding_aggregate
+                .as_mut()
+                .expect("an aggregate has a state")
+                .evaluate_row(index, find_frame(frame, rows, index), arena),
+            WindowExpr::VariableFrame { .. } => {
+                Err(tidemark_repr::SqlError::internal("a window frame is not resolved"))
             }
         }
     }

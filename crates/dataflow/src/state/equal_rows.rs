@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tidemark_repr::{Diff, Row, RowRef};
 
@@ -13,7 +12,6 @@ use tidemark_repr::{Diff, Row, RowRef};
 pub(crate) type SelectedRows = SmallVec<[(Row, Diff); 1]>;
 
 /// The representations of a key that has had several.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct EqualRows {
     /// No multiplicity is zero.
     multiplicities: BTreeMap<Row, Diff>,

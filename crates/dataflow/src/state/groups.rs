@@ -1,17 +1,15 @@
 //! The row counts and the keys of groups, and the list of those that a step has changed.
 
-use serde::{Deserialize, Serialize};
 use tidemark_repr::{Diff, RowRef};
 
 use super::{EntryId, EqualRows, KeyTable, Lookups, Slot};
 
 /// The input rows that share a key.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Group {
     /// It is negative while a retraction precedes its insertion, and in the input of `EXCEPT`.
     pub row_count: Diff,
     /// Whether the group has a [`GroupChange`] in this step.
-    #[serde(skip)]
     is_changed: bool,
     /// `None` if all rows have the encoding of the slot's key.
     pub encodings: Option<Box<EqualRows>>,
@@ -36,7 +34,7 @@ pub(crate) struct GroupChange {
 impl<C: Clone> KeyTable<Group, C> {
     /// Adds `diffs` to the groups of `lookups`, and appends those that change for the first time to `changes`.
     pub fn count_rows(&mut self, lookups: &Lookups, diffs: &[Diff], changes: &mut Vec<GroupChange>) {
-        changes.reserve(diffs.len().min(self.get_entry_count().saturating_sub(changes.len())));
+        changes.reserve(diffs.len());
         for (row, (&entry, &diff)) in lookups.entries.iter().zip(diffs).enumerate() {
             let slot = self.get_slot_mut(entry);
             if !std::mem::replace(&mut slot.value.is_changed, true) {

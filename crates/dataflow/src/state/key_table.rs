@@ -10,11 +10,7 @@
 //!
 //! **Invariant:** no empty bucket lies between a bucket and the home position of its hash.
 
-mod cursor;
-
-pub(crate) use cursor::HashCursor;
 use tidemark_columnar::{Column, KeyHasher, PackedRows};
-use tidemark_repr::hash::shorten_hash;
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Row, RowRef, WorkingSet, prefetch_value};
 
@@ -26,7 +22,7 @@ const MIN_COMPACTED_SLOT_COUNT: usize = 1024;
 const MIN_BUCKET_COUNT: usize = 8;
 
 /// Identifies an entry of a [`KeyTable`] until that is removed or the table is compacted. It is also a bucket's contents.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct EntryId {
     /// Stored so that probing and growing read no slot.
     hash: u32,
@@ -66,6 +62,12 @@ pub(crate) struct KeyTable<V, C = ()> {
     cells: PagedVec<C>,
     empty_cells: Vec<C>,
     free_slots: Vec<u32>,
+}
+
+/// Without this further multiplication, some seeds crowd consecutive integers into few buckets.
+#[inline(always)]
+pub(crate) fn shorten_hash(hash: u64) -> u32 {
+    (hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
 }
 
 impl<V: Default, C: Clone> KeyTable<V, C> {

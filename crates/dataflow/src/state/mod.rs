@@ -5,7 +5,6 @@
 
 mod equal_rows;
 mod groups;
-mod interval_tree;
 mod key_table;
 mod ordered_multiset;
 mod packed_entries;
@@ -15,9 +14,8 @@ mod sort_entry;
 
 pub(crate) use equal_rows::EqualRows;
 pub(crate) use groups::{Group, GroupChange};
-pub(crate) use interval_tree::{Interval, IntervalEntry, IntervalTree};
-pub(crate) use key_table::{EntryId, HashCursor, KeyTable, Lookups, Slot};
+pub(crate) use key_table::{EntryId, KeyTable, Lookups, Slot, shorten_hash};
 pub(crate) use ordered_multiset::{OrderedMultiset, SortEntry};
 pub(crate) use packed_entries::{PackedEntries, PackedEntry};
 pub(crate) use row_multiset::RowMultiset;
-pub(crate) use sort_entry::{SortEntryPacker, finish_sort_entry, split_sort_entry};
+pub(crate) use sort_entry::{SortEntryPacker, split_sort_entry};

@@ -3,7 +3,6 @@
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use tidemark_expr::ExtremeMultiset;
 use tidemark_repr::short_bytes::{are_bytes_equal, compare_bytes};
@@ -107,21 +106,5 @@ impl OrderedMultiset {
         let removed_count = count.min(self.entries.replace_count(entry, |old_count| (old_count - count).max(0)));
         self.total -= removed_count;
         removed_count
-    }
-}
-
-impl Serialize for OrderedMultiset {
-    #[inline]
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Vec::from_iter(self.entries.iter().map(|(entry, count)| (&entry.0[..], count))).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for OrderedMultiset {
-    #[inline]
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (entries, mut multiset) = (Vec::<(&[u8], Diff)>::deserialize(deserializer)?, Self::default());
-        entries.into_iter().for_each(|(entry, count)| multiset.insert_copies(&SortEntry::new(entry), count));
-        Ok(multiset)
     }
 }

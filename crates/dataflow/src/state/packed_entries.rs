@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidemark_repr::memory::ALLOCATION_TAG_BYTES;
 use tidemark_repr::short_bytes::{copy_bytes, load_word};
 use tidemark_repr::{Diff, prefetch_value};
@@ -219,23 +218,6 @@ impl<'a> Iterator for EntryIter<'a> {
 fn read_numbers(bytes: &[u8], width: usize) -> [i64; 3] {
     let shift = 64 - 8 * width;
     std::array::from_fn(|index| (load_word(&bytes[index * width..]) << shift) as i64 >> shift)
-}
-
-impl Serialize for PackedEntries {
-    #[inline]
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.as_bytes())
-    }
-}
-
-impl<'de> Deserialize<'de> for PackedEntries {
-    #[inline]
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (bytes, mut entries) = (<&[u8]>::deserialize(deserializer)?, Self::default());
-        let entry_count = EntryIter { buffer: bytes, offset: 0 }.count() as u8;
-        copy_bytes(bytes, &mut entries.resize_buffer(entry_count, bytes.len())[..bytes.len()]);
-        Ok(entries)
-    }
 }
 
 #[cfg(test)]

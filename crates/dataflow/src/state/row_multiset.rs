@@ -7,13 +7,13 @@
 use std::hash::BuildHasher;
 use std::sync::LazyLock;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tidemark_repr::hash::{RandomState, shorten_hash};
+use tidemark_repr::hash::RandomState;
 use tidemark_repr::short_bytes::are_bytes_equal;
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Diff, RowRef, prefetch_value};
 
 use super::packed_entries::{INLINE_BYTES, MAX_ENTRY_COUNT, PackedEntries, PackedEntry};
+use super::shorten_hash;
 
 /// How many buckets ahead a scan prefetches.
 const SCAN_PREFETCH_DISTANCE: usize = 8;
@@ -58,12 +58,6 @@ impl Default for RowMultiset {
 fn find_bucket(row: &[u8], bucket_count: usize) -> usize {
     static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
     (shorten_hash(HASHER.hash_one((RowRef::from_bytes(row), bucket_count))) as usize * bucket_count) >> u32::BITS
-}
-
-/// Returns how many rows like `row` a bucket may have on average.
-#[inline(always)]
-fn get_max_load(row: &[u8]) -> usize {
-    if row.len() < INLINE_BYTES / 3 { 2 } else { 1 }
 }
 
 /// Applies `update` to `entries`, and returns the change in their number.
@@ -127,7 +121,7 @@ impl RowMultiset {
     #[inline]
     pub fn update_row(&mut self, row: &RowRef, diff: Diff, match_count: Diff) {
         let update = PackedEntry { bytes: row.as_bytes(), multiplicity: diff, match_count };
-        let max_load = get_max_load(update.bytes);
+        let max_load = if update.bytes.len() < INLINE_BYTES / 3 { 2 } else { 1 };
         let needs_resize = match self {
             Self::List(entries) => update_list(entries, update) > 0 && entries.is_too_long(),
             Self::Table(table) => {
@@ -213,39 +207,5 @@ impl RowMultiset {
             }
         }
         Ok(())
-    }
-}
-
-/// The exported form of a [`RowMultiset`]. The importer has another hash function, so it distributes the rows again.
-#[derive(Serialize, Deserialize)]
-enum ExportedRows<List, Buckets> {
-    List(List),
-    Table(Buckets),
-}
-
-impl Serialize for RowMultiset {
-    #[inline]
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self {
-            Self::List(entries) => ExportedRows::List(entries),
-            Self::Table(table) => ExportedRows::Table(table.get_buckets()),
-        }
-        .serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for RowMultiset {
-    #[inline]
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let buckets: Box<[PackedEntries]> = match ExportedRows::deserialize(deserializer)? {
-            ExportedRows::List(entries) => return Ok(Self::List(entries)),
-            ExportedRows::Table(buckets) => buckets,
-        };
-        let first_entry = buckets.iter().flat_map(PackedEntries::iter).next();
-        let max_load = first_entry.map_or(1, |(_, entry)| get_max_load(entry.bytes));
-        let row_count = buckets.iter().map(|entries| entries.get_entry_count() as u32).sum();
-        let mut rows = Self::Table(Table { row_count, buckets });
-        rows.resize_table(max_load);
-        Ok(rows)
     }
 }

@@ -34,22 +34,16 @@ impl SortEntryPacker {
             let datum = columns[order.column].get_datum(index);
             (self.packer).push_ordered(datum, order.descending, order.nulls_first);
         }
-        finish_sort_entry(&mut self.packer, row)
+        let key_length = self.packer.as_bytes().len();
+        self.packer.push_bytes(row.as_bytes());
+        if key_length < usize::from(LONG_KEY_MARKER) {
+            self.packer.push_bytes(&[key_length as u8]);
+        } else {
+            self.packer.push_bytes(&(key_length as u32).to_le_bytes());
+            self.packer.push_bytes(&[LONG_KEY_MARKER]);
+        }
+        self.packer.as_bytes()
     }
-}
-
-/// Appends `row` to the sort key in `packer`, and returns the entry.
-#[inline]
-pub(crate) fn finish_sort_entry<'a>(packer: &'a mut KeyPacker, row: &RowRef) -> &'a [u8] {
-    let key_length = packer.as_bytes().len();
-    packer.push_bytes(row.as_bytes());
-    if key_length < usize::from(LONG_KEY_MARKER) {
-        packer.push_bytes(&[key_length as u8]);
-    } else {
-        packer.push_bytes(&(key_length as u32).to_le_bytes());
-        packer.push_bytes(&[LONG_KEY_MARKER]);
-    }
-    packer.as_bytes()
 }
 
 /// Returns the sort key and the row of an `entry` from [`SortEntryPacker::pack_entry`].

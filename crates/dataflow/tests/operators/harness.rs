@@ -35,7 +35,7 @@ fn generate_row(random: &mut SmallRng) -> Row {
 }
 
 /// Changes `table` toward `target_length` rows. Returns the updates shuffled and unconsolidated.
-pub fn change_table(table: &mut Vec<Row>, target_length: usize, is_snapshot: bool, random: &mut SmallRng) -> Rows {
+fn change_table(table: &mut Vec<Row>, target_length: usize, is_snapshot: bool, random: &mut SmallRng) -> Rows {
     let mut updates = Vec::new();
     let change_count =
         if random.random_bool(if is_snapshot { 0.8 } else { 0.3 }) { target_length } else { random.random_range(0..4) };
@@ -55,8 +55,6 @@ pub fn change_table(table: &mut Vec<Row>, target_length: usize, is_snapshot: boo
 struct Run<'a> {
     plan: &'a RelationExpr,
     dataflow: Dataflow,
-    /// It replaces `dataflow` once it has imported the whole state.
-    importer: Option<Dataflow>,
     tables: Vec<Vec<Row>>,
     rows: Rows,
     errors: Vec<(SqlError, Diff)>,
@@ -81,23 +79,6 @@ impl Run<'_> {
         }
         let output = self.dataflow.step(timestamp).unwrap();
         self.record_output(output, timestamp);
-    }
-
-    /// Copies a random amount of state. Returns whether the copy is complete and has taken over.
-    fn transfer_chunk(&mut self) -> bool {
-        let importer = self.importer.get_or_insert_with(|| {
-            self.dataflow.start_export(None).unwrap();
-            let mut importer = Dataflow::new(self.plan).unwrap();
-            importer.start_import().unwrap();
-            importer
-        });
-        let chunk = self.dataflow.export_chunk(1 << self.random.random_range(0..12)).unwrap();
-        importer.import_chunk(&chunk.bytes).unwrap();
-        if let Some(importer) = self.importer.take_if(|_| chunk.is_last) {
-            assert_eq!(importer.count_entries(), self.dataflow.count_entries(), "{:?}", self.plan);
-            self.dataflow = importer;
-        }
-        chunk.is_last
     }
 
     /// Passes `timestamp` without any input.
@@ -151,12 +132,11 @@ fn check_one_shot(plan: &RelationExpr, oracle: &mut Oracle, expected: &Rows) {
     assert_eq!(actual.consolidate(), expected.iter().cloned().collect(), "one-shot evaluation of {plan:?}");
 }
 
-/// How many checks expected rows, how many expected an error, and how many copies of the state have taken over.
+/// How many checks expected rows, and how many expected an error.
 #[derive(Default)]
 pub struct Coverage {
     pub non_empty_count: usize,
     pub error_count: usize,
-    pub import_count: usize,
 }
 
 /// Gives each shard a thread.
@@ -172,13 +152,11 @@ impl tidemark_dataflow::ShardExecutor for ThreadExecutor {
     }
 }
 
-/// Checks `plan` over tables of about `table_length` rows, which end empty. Even seeds use shards. Unless
-/// the seed is a multiple of three, copies of the dataflow keep replacing it.
+/// Checks `plan` over tables of about `table_length` rows, which end empty. Even seeds use shards.
 pub fn run_plan(plan: &RelationExpr, table_length: usize, seed: u64, coverage: &mut Coverage) {
     let mut run = Run {
         plan,
         dataflow: Dataflow::new_sharded(plan, if seed.is_multiple_of(2) { 3 } else { 0 }, &ThreadExecutor).unwrap(),
-        importer: None,
         tables: vec![Vec::new(); TABLE_COUNT],
         rows: Vec::new(),
         errors: Vec::new(),
@@ -194,7 +172,6 @@ pub fn run_plan(plan: &RelationExpr, table_length: usize, seed: u64, coverage: &
                 tables.map(|table| change_table(table, table_length, timestamp == 1, &mut run.random)).collect();
             run.apply_changes(timestamp, &changes);
         }
-        coverage.import_count += usize::from(!seed.is_multiple_of(3) && run.transfer_chunk());
         match run.check_result(timestamp) {
             Some(row_count) => coverage.non_empty_count += usize::from(row_count > 0),
             None => coverage.error_count += 1,
@@ -217,6 +194,5 @@ pub fn check_plan(plan: &RelationExpr, max_table_length: usize) -> Coverage {
         run_plan(plan, table_length, seed as u64, &mut coverage);
     }
     assert!(coverage.non_empty_count > 0, "the result of {plan:?} is always empty");
-    assert!(coverage.import_count > 0, "no copy of {plan:?} was completed");
     coverage
 }

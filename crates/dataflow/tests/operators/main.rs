@@ -5,10 +5,8 @@ mod group_keys;
 mod harness;
 mod limits;
 mod oracle;
-mod ordered_state;
 mod plans;
 mod snapshots;
-mod transfers;
 
 use harness::{ARITY, Coverage, KEY, NUMERIC, TEXT, VALUE, check_plan, run_plan};
 use plans::*;

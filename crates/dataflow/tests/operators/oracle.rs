@@ -88,14 +88,7 @@ impl Oracle<'_> {
     }
 
     fn test_predicates<'e>(&self, predicates: impl IntoIterator<Item = &'e ScalarExpr>, row: &Row) -> SqlResult<bool> {
-        let test_predicate = |predicate| Ok(self.evaluate_scalars([predicate], row)?.get_datum(0).is_true());
-        let results = Vec::from_iter(predicates.into_iter().map(test_predicate));
-        // A row that any predicate rejects raises no error.
-        if results.contains(&Ok(false)) {
-            Ok(false)
-        } else {
-            results.into_iter().find(Result::is_err).unwrap_or(Ok(true))
-        }
+        Ok(self.evaluate_scalars(predicates, row)?.iter().all(|datum| datum.is_true()))
     }
 
     fn filter_rows(&self, rows: Rows, predicates: &[ScalarExpr]) -> SqlResult<Rows> {
@@ -298,7 +291,6 @@ impl Oracle<'_> {
             let compare_to_bound = |other: usize, bound| match bound {
                 FrameBound::Unbounded => Ordering::Equal,
                 FrameBound::Peers => compare_to_current(other),
-                FrameBound::Groups(_) | FrameBound::Range { .. } => unreachable!("no generated plan has this bound"),
                 FrameBound::Rows(offset) => (other as i64).cmp(&(index as i64 + offset)),
             };
             let is_inside = |other: &usize| {
@@ -328,9 +320,6 @@ impl Oracle<'_> {
             WindowExpr::FirstValue(value, frame) => evaluate_on(value, list_frame(frame).first()),
             WindowExpr::LastValue(value, frame) => evaluate_on(value, list_frame(frame).last()),
             WindowExpr::Aggregate(aggregate, frame) => self.aggregate_rows(aggregate, &list_frame(frame)),
-            WindowExpr::NthValue { .. } | WindowExpr::RangeFrame { .. } => {
-                unreachable!("no generated plan has this function")
-            }
             WindowExpr::VariableFrame { .. } => unreachable!("the generated plans have no parameters"),
         }
     }

@@ -7,24 +7,20 @@ use parking_lot::Mutex;
 use tidemark_client::IdleReader;
 use tidemark_repr::Timestamp;
 use tidemark_repr::hash::HashMap;
-use tidemark_store::PartitionCopy;
-use tokio::sync::Notify;
+use tidemark_store::Partition;
 
 /// The shared uppers that copies follow, by their ids.
 pub(super) type SharedUppers = Arc<Mutex<HashMap<u64, Arc<AtomicU64>>>>;
 
 pub(super) struct IdleCopy {
-    pub store: Arc<PartitionCopy>,
+    pub store: Arc<Partition>,
     pub shared_uppers: SharedUppers,
-    /// Notified when any shared upper has advanced.
-    pub has_shared_advance: Arc<Notify>,
 }
 
 impl IdleReader for IdleCopy {
     /// Only advances compact a copy, so it stays awake while it has history.
     fn may_sleep(&self) -> bool {
-        let stats = self.store.get_stats();
-        stats.written_timestamp < stats.since
+        self.store.get_written_timestamp() < self.store.get_since()
     }
 
     fn follow_shared_upper(&self, id: u64, upper: Timestamp) {
@@ -35,7 +31,6 @@ impl IdleReader for IdleCopy {
 
     fn advance_shared_upper(&self, id: u64, upper: Timestamp) {
         self.shared_uppers.lock().get(&id).inspect(|shared| shared.store(upper, Ordering::Release));
-        self.has_shared_advance.notify_waiters();
     }
 
     fn leave_shared_upper(&self, id: u64, _upper: Timestamp) {

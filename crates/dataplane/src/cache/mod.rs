@@ -2,35 +2,34 @@
 //!
 //! # Invariant
 //!
-//! A copy is a [`tidemark_store::PartitionCopy`] that an update stream fills, so it checks `since <= t < upper` like any
-//! replica and gives the same answer or none. A lookup that it cannot answer within [`MAX_ADVANCE_WAIT`] goes to a worker.
-//! Nothing else waits for a copy and it takes no hold, so it affects cost only.
+//! A copy is a [`Partition`] that an update stream fills, so it checks `since <= t < upper` like any
+//! replica and gives the same answer or none. A lookup that it cannot answer at once goes to a worker.
+//! Nothing waits for a copy and it takes no hold, so it affects cost only.
 
 mod controller;
 mod idle;
-mod reader;
 mod writer;
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use arc_swap::ArcSwap;
 use smallvec::SmallVec;
 use tidemark_client::{ClusterView, LookupMonitor};
-use tidemark_protocol::peek::Peek;
+use tidemark_expr::ScalarExpr;
+use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::memory::MemoryPart;
 use tidemark_repr::{PartitionId, RowBatch, Timestamp};
-use tokio::sync::Notify;
+use tidemark_store::{Partition, Selection, prefetch_lookups};
 
-use self::reader::Entry;
+use crate::peek::read_bounded;
 
-/// A worker sends a timestamp to the copies before it can be published. So the changes that a copy lacks are normally in
-/// its connection, and applying them is faster than a round trip.
-const MAX_ADVANCE_WAIT: Duration = Duration::from_millis(3);
-/// A copy that is further behind follows a lagging replica, so no read waits for it.
-const MAX_AWAITED_LAG_MS: Timestamp = 100;
+/// A peek with more keys, or a higher limit, goes to a worker, so that it does not occupy the caller's thread.
+const MAX_ROW_COUNT: usize = 128;
+/// The same for the index entries of a range or a list. A top-k rejects most rows at a glance, and may read more.
+const MAX_RANGE_ENTRY_COUNT: usize = 1024;
+const MAX_TOP_K_ENTRY_COUNT: usize = 8192;
 
 /// The limits of a [`PartitionCache`].
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -57,22 +56,24 @@ impl CacheConfig {
     }
 }
 
-type Entries = ArcSwap<HashMap<PartitionId, Entry>>;
-
-impl Entry {
-    /// Returns whether the copy has passed `timestamp`, or is expected to do so at once.
-    fn is_near(&self, timestamp: Timestamp) -> bool {
-        let upper = self.store.get_upper();
-        upper > timestamp || (timestamp - upper < MAX_AWAITED_LAG_MS && self.store.is_hydrated())
-    }
+/// An ordered index that the copies of a collection get once a read has needed it.
+struct OptionalIndex {
+    columns: Vec<usize>,
+    is_needed: AtomicBool,
 }
+
+/// The copy of one partition.
+struct Entry {
+    store: Arc<Partition>,
+    indexes: Arc<[OptionalIndex]>,
+}
+
+type Entries = ArcSwap<HashMap<PartitionId, Entry>>;
 
 /// Answers lookups, short ranges and small top-k reads from local copies.
 #[derive(Clone)]
 pub struct PartitionCache {
     entries: Arc<Entries>,
-    /// Notified when the upper that idle copies share has advanced.
-    has_shared_advance: Arc<Notify>,
     hit_count: metrics::Counter,
     miss_count: metrics::Counter,
 }
@@ -81,19 +82,17 @@ impl PartitionCache {
     /// Creates an empty cache. The current runtime maintains it for the demands of `lookups`, until the last clone is dropped.
     pub fn start(cluster: impl Into<ClusterView>, lookups: &LookupMonitor, mut config: CacheConfig) -> Self {
         config.cache_bytes = MemoryPart::Copies.bound_bytes(config.cache_bytes);
-        let (entries, has_shared_advance) = (Arc::<Entries>::default(), Arc::<Notify>::default());
+        let entries = Arc::<Entries>::default();
         if config.cache_bytes > 0 {
             tidemark_runtime::spawn(controller::run_controller(
                 cluster.into(),
                 config,
                 lookups.watch_demands(),
                 Arc::downgrade(&entries),
-                has_shared_advance.clone(),
             ));
         }
         Self {
             entries,
-            has_shared_advance,
             hit_count: metrics::counter!("tidemark_cache_lookups_total", "outcome" => "hit"),
             miss_count: metrics::counter!("tidemark_cache_lookups_total", "outcome" => "miss"),
         }
@@ -106,51 +105,71 @@ impl PartitionCache {
         store.is_hydrated().then(|| store.get_upper())
     }
 
-    /// Returns a test for whether a partition has a copy that has passed `timestamp`, or is about to.
+    /// Returns a test for whether a partition has a copy that has passed `timestamp`.
     pub fn build_readable_test(&self, timestamp: Timestamp) -> impl Fn(PartitionId) -> bool + use<> {
         let entries = self.entries.load();
-        move |partition| entries.get(&partition).is_some_and(|entry| entry.is_near(timestamp))
+        move |partition| entries.get(&partition).is_some_and(|entry| entry.store.get_upper() > timestamp)
     }
 
-    fn read_copies(&self, timestamp: Timestamp, peeks: &[Peek]) -> Vec<Option<RowBatch>> {
+    /// Returns the answer of each of `peeks` that a copy can give at `timestamp` without waiting.
+    pub fn answer_peeks(&self, timestamp: Timestamp, peeks: &[Peek]) -> Vec<Option<RowBatch>> {
         let entries = self.entries.load();
-        let mut peek_entries = SmallVec::<[_; 32]>::new();
-        peeks.iter().for_each(|peek| peek_entries.push(entries.get(&peek.partition)));
-        reader::answer_peeks(timestamp, peeks, &peek_entries)
-    }
-
-    /// Waits until the copies of the `peeks` without one of `answers` have passed `timestamp`, and then reads them.
-    /// It returns at once if one of those peeks needs a worker anyway.
-    async fn wait_for_missing_answers(&self, timestamp: Timestamp, peeks: &[Peek], answers: &mut [Option<RowBatch>]) {
-        let entries = self.entries.load_full();
-        let missing = peeks.iter().zip(answers).filter(|(_, answer)| answer.is_none());
-        let find_entry = |peek: &Peek| entries.get(&peek.partition).filter(|entry| entry.is_near(timestamp));
-        let missing = missing
-            .map(|(peek, answer)| Some((find_entry(peek).filter(|_| reader::is_cacheable(peek))?, peek, answer)));
-        for (entry, peek, answer) in missing.collect::<Option<Vec<_>>>().unwrap_or_default() {
-            loop {
-                let advances = (pin!(entry.has_advanced.notified()), pin!(self.has_shared_advance.notified()));
-                if entry.store.get_upper() > timestamp {
-                    break;
-                }
-                futures::future::select(advances.0, advances.1).await;
-            }
-            *answer = entry.answer_peek(timestamp, peek);
+        let requests: SmallVec<[_; 32]> =
+            peeks.iter().map(|peek| Some((entries.get(&peek.partition)?, peek))).collect();
+        if requests.len() > 1 {
+            prefetch_lookups(requests.iter().flatten().map(|(entry, peek)| (&*entry.store, &peek.selection)));
         }
-    }
-
-    /// Returns the answer of each of `peeks` that a copy can give at `timestamp` within [`MAX_ADVANCE_WAIT`].
-    pub async fn answer_peeks(&self, timestamp: Timestamp, peeks: &[Peek]) -> Vec<Option<RowBatch>> {
-        let mut answers = self.read_copies(timestamp, peeks);
-        if answers.iter().any(Option::is_none) {
-            let wait = self.wait_for_missing_answers(timestamp, peeks, &mut answers);
-            Box::pin(tokio::time::timeout(MAX_ADVANCE_WAIT, wait)).await.ok();
-        }
+        let answer_request =
+            |request: &Option<(&Entry, _)>| request.and_then(|(entry, peek)| entry.answer_peek(timestamp, peek));
+        let answers: Vec<_> = requests.iter().map(answer_request).collect();
         let hit_count = answers.iter().flatten().count();
         self.hit_count.increment(hit_count as u64);
         if hit_count < peeks.len() {
             self.miss_count.increment((peeks.len() - hit_count) as u64);
         }
         answers
+    }
+}
+
+impl Entry {
+    /// Returns whether an ordered index starts with `columns`, and has the controller build it.
+    fn request_index(&self, columns: &[usize]) -> bool {
+        let index = self.indexes.iter().find(|index| index.columns.starts_with(columns));
+        // A load leaves the cache line shared between the session threads.
+        if let Some(index) = index.filter(|index| !index.is_needed.load(Ordering::Relaxed)) {
+            index.is_needed.store(true, Ordering::Relaxed);
+        }
+        index.is_some()
+    }
+
+    fn read_ordered_index(&self, timestamp: Timestamp, peek: &Peek) -> Option<RowBatch> {
+        let has_index = self.request_index(peek.selection.get_columns());
+        has_index.then(|| read_bounded(&self.store, timestamp, peek, MAX_RANGE_ENTRY_COUNT))?
+    }
+
+    fn answer_peek(&self, timestamp: Timestamp, peek: &Peek) -> Option<RowBatch> {
+        match (&peek.selection, peek.plan.as_deref()) {
+            (Selection::Keys { keys, .. }, _) if keys.len() > MAX_ROW_COUNT => None,
+            (Selection::Keys { columns, .. }, _) if columns.iter().eq(self.store.get_key_columns()) => {
+                read_bounded(&self.store, timestamp, peek, MAX_ROW_COUNT)
+            }
+            (Selection::Keys { .. }, _)
+            | (Selection::Range(_), Some(PeekPlan { reduction: Reduction::Limit(..=MAX_ROW_COUNT), .. })) => {
+                self.read_ordered_index(timestamp, peek)
+            }
+            (_, Some(PeekPlan { reduction: Reduction::TopK { limit: ..=MAX_ROW_COUNT, .. }, .. }))
+                if peek.is_ordered() =>
+            {
+                self.read_ordered_index(timestamp, peek)
+            }
+            (Selection::All, Some(PeekPlan { reduction: Reduction::TopK { limit: ..=MAX_ROW_COUNT, .. }, mfp }))
+                if mfp
+                    .list_scalars()
+                    .all(|scalar| matches!(scalar, ScalarExpr::Column(_) | ScalarExpr::Literal(..))) =>
+            {
+                read_bounded(&self.store, timestamp, peek, MAX_TOP_K_ENTRY_COUNT)
+            }
+            _ => None,
+        }
     }
 }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_client::{StreamAdvance, UpdateStream};
-use tidemark_repr::{Timestamp, prefetch_whole_value};
-use tidemark_store::{CopyStats, PartitionCopy};
+use tidemark_repr::{Timestamp, WorkingSet};
+use tidemark_store::{Partition, Retention};
 use tidemark_timeline::{OracleValue, Pace};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
 /// A copy with its history, and so one message to it, may have this multiple of the limit on its rows.
 pub(super) const HISTORY_LIMIT_FACTOR: usize = 2;
@@ -19,14 +19,14 @@ const MAX_INLINE_ADVANCE_BYTES: usize = 64 << 10;
 const MAX_INLINE_HISTORY_BYTES: usize = 1 << 20;
 
 pub(super) struct CopyWriter {
-    store: Arc<PartitionCopy>,
-    /// See [`Entry::has_advanced`](super::Entry::has_advanced).
-    pub has_advanced: Arc<Notify>,
+    store: Arc<Partition>,
     /// The limit on the rows, without their history.
     limit_bytes: usize,
     published: watch::Receiver<OracleValue>,
     pace: watch::Receiver<Pace>,
     compacted_upper: Timestamp,
+    compacted_since: Timestamp,
+    working_set: WorkingSet,
 }
 
 fn measure_advance(advance: &StreamAdvance) -> usize {
@@ -35,12 +35,13 @@ fn measure_advance(advance: &StreamAdvance) -> usize {
 
 impl CopyWriter {
     pub fn new(
-        store: Arc<PartitionCopy>,
+        store: Arc<Partition>,
         limit_bytes: usize,
         published: watch::Receiver<OracleValue>,
         pace: watch::Receiver<Pace>,
     ) -> Self {
-        Self { store, has_advanced: Arc::default(), limit_bytes, published, pace, compacted_upper: 0 }
+        let working_set = WorkingSet::default();
+        Self { store, limit_bytes, published, pace, compacted_upper: 0, compacted_since: 0, working_set }
     }
 
     /// Fills the copy until `stream` fails or an advance does not fit.
@@ -52,9 +53,9 @@ impl CopyWriter {
             if !writer.lock().has_room(&advance) {
                 return;
             }
-            // A snapshot has many chunks, and this thread also delivers the changes of other copies.
+            // A snapshot has many chunks, and this thread also delivers the replies to reads.
             for update in advance.updates.drain(..) {
-                store.append(&update.batch);
+                store.append(update.batch);
                 tokio::task::yield_now().await;
             }
             writer.lock().apply_advance(advance);
@@ -63,10 +64,11 @@ impl CopyWriter {
 
     /// Returns `advance` if it does not fit or may take long.
     fn apply_if_cheap(&mut self, advance: StreamAdvance) -> Option<StreamAdvance> {
-        prefetch_whole_value(&*self.store);
-        prefetch_whole_value(&*self.has_advanced);
-        let has_long_compaction =
-            self.find_due_compaction(advance.upper).is_some_and(|stats| stats.history_bytes > MAX_INLINE_HISTORY_BYTES);
+        if !advance.updates.is_empty() {
+            self.working_set.prefetch_memory(|working_set| self.store.list_write_working_set(working_set));
+        }
+        let has_long_compaction = self.is_compaction_due(advance.upper)
+            && self.store.get_stats().get_history_bytes() > MAX_INLINE_HISTORY_BYTES;
         if has_long_compaction || measure_advance(&advance) > MAX_INLINE_ADVANCE_BYTES || !self.has_room(&advance) {
             return Some(advance);
         }
@@ -74,29 +76,28 @@ impl CopyWriter {
         None
     }
 
-    /// Returns the state of the copy if it is to be compacted at `upper`.
-    fn find_due_compaction(&self, upper: Timestamp) -> Option<CopyStats> {
-        let stats = (upper - self.compacted_upper >= COMPACTION_INTERVAL_MS).then(|| self.store.get_stats())?;
-        (stats.written_timestamp >= stats.since).then_some(stats)
+    fn is_compaction_due(&self, upper: Timestamp) -> bool {
+        upper - self.compacted_upper >= COMPACTION_INTERVAL_MS
+            && self.store.get_written_timestamp() >= self.compacted_since
     }
 
     fn has_room(&self, advance: &StreamAdvance) -> bool {
         let advance_bytes = measure_advance(advance);
         advance_bytes == 0 || {
             let stats = self.store.get_stats();
-            (stats.live_bytes + stats.history_bytes + advance_bytes) / HISTORY_LIMIT_FACTOR <= self.limit_bytes
+            (stats.live_bytes + stats.get_history_bytes() + advance_bytes) / HISTORY_LIMIT_FACTOR <= self.limit_bytes
         }
     }
 
     fn apply_advance(&mut self, advance: StreamAdvance) {
-        advance.updates.into_iter().for_each(|update| self.store.append(&update.batch));
+        advance.updates.into_iter().for_each(|update| self.store.append(update.batch));
         self.store.advance_upper(advance.upper);
-        self.has_advanced.notify_waiters();
-        if self.find_due_compaction(advance.upper).is_some() {
+        if self.is_compaction_due(advance.upper) {
             let history_ms = self.pace.borrow().get_copy_history_ms();
             let read_timestamp = self.published.borrow().timestamp.min(advance.upper);
-            self.compacted_upper = advance.upper;
-            self.store.compact_to(read_timestamp.saturating_sub(history_ms));
+            let since = read_timestamp.saturating_sub(history_ms).max(self.compacted_since);
+            (self.compacted_upper, self.compacted_since) = (advance.upper, since);
+            self.store.compact(&Retention { since, index_since: since, snapshots: Vec::new() });
         }
     }
 }
@@ -104,8 +105,8 @@ impl CopyWriter {
 #[cfg(test)]
 mod tests {
     use tidemark_client::SourceUpdate;
-    use tidemark_repr::{CollectionId, Datum, Row, RowBatchBuilder, UpdateBatch};
-    use tidemark_store::CopyIndex;
+    use tidemark_repr::{Datum, Row, UpdateBatch};
+    use tidemark_store::Selection;
 
     use super::*;
 
@@ -115,11 +116,7 @@ mod tests {
     fn create_writer(as_of: Timestamp, published: Timestamp) -> CopyWriter {
         let (_, published) = watch::channel(OracleValue { timestamp: published, ..OracleValue::default() });
         CopyWriter::new(
-            Arc::new(PartitionCopy::new(
-                CollectionId(1),
-                &[CopyIndex { columns: [0][..].into(), is_ordered: false }],
-                as_of,
-            )),
+            Arc::new(Partition::new(vec![0], as_of)),
             LIMIT_BYTES,
             published,
             watch::channel(Pace::default()).1,
@@ -163,7 +160,7 @@ mod tests {
             let pace = Pace { latest, overdue: latest - lag_bound_ms, interval_ms, ..Pace::default() };
             writer.pace = watch::channel(pace).1;
             writer.apply_advance(build_advance(latest, 1, 1));
-            writer.store.get_upper() - writer.store.get_stats().since
+            writer.store.get_upper() - writer.store.get_since()
         });
         assert_eq!(history_ms, [100, 800, 600, 100]);
     }
@@ -172,9 +169,9 @@ mod tests {
     fn the_copy_of_a_constant_view_is_readable_at_any_later_time() {
         let mut writer = create_writer(1000, 1000);
         writer.apply_advance(StreamAdvance { upper: Timestamp::MAX, ..build_advance(1000, 1, 1) });
+        assert_eq!(writer.store.get_change_bytes_per_second(100), 0);
         for timestamp in [1000, Timestamp::MAX - 1] {
-            let mut rows = RowBatchBuilder::new();
-            assert_eq!((writer.store.read_all(timestamp, 1, &mut rows), rows.len()), (Ok(()), 1));
+            assert_eq!(writer.store.try_lookup(timestamp, &Selection::All, 1).unwrap().unwrap().len(), 1);
         }
     }
 }

@@ -77,10 +77,7 @@ impl ArchiveCopier {
         let catalog = &cluster.get_metadata().catalog;
         let first_timestamp = catalog.get_item(collection).map_or(0, |item| catalog.get_first_timestamp(item));
         let hold = cluster.compaction.borrow().find_hold(tidemark_timeline::HoldKind::Retention, collection);
-        catalog
-            .round_archive_since(collection, hold.unwrap_or(0))
-            .max(first_timestamp)
-            .max(catalog.get_valid_times(self.archive).start)
+        catalog.round_archive_since(collection, hold.unwrap_or(0)).max(first_timestamp)
     }
 
     /// Copies what other nodes have of `times`. Returns false if another copy of the archive may have more of them.

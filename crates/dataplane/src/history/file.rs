@@ -67,8 +67,8 @@ pub struct HistoryFile {
 }
 
 impl HistoryFile {
-    /// Describes the file at `path`, unless its name is not that of a history file. A name has no generation of a view,
-    /// because only the files of tables and archives outlive their process.
+    /// Describes the file at `path`, unless its name is not that of a history file. A name has no generation, because
+    /// only the files of tables and archives outlive their process.
     pub fn load_description(path: PathBuf) -> io::Result<Option<Self>> {
         let Some((partition, extent)) = parse_name(&path) else { return Ok(None) };
         Ok(Some(Self { partition, extent, byte_count: File::open(&path)?.get_length()?, path }))
@@ -83,30 +83,10 @@ impl HistoryFile {
 fn parse_name(path: &Path) -> Option<(PartitionId, Extent)> {
     let parts: Vec<_> = path.file_name()?.to_str()?.strip_suffix(".history")?.split('-').collect();
     let [collection, index, lower, upper, nonce] = parts[..] else { return None };
-    let partition = PartitionId::from_stored_index(CollectionId(collection.parse().ok()?), index.parse().ok()?);
+    let partition = PartitionId::new(CollectionId(collection.parse().ok()?), index.parse().ok()?);
     let extent =
         Extent { lower: lower.parse().ok()?, upper: upper.parse().ok()?, is_error: nonce.ends_with(ERROR_SUFFIX) };
     (extent.lower < extent.upper).then_some((partition, extent))
-}
-
-/// Measures what is written to a file.
-struct ChecksumWriter<'a> {
-    file: &'a mut NamedTempFile,
-    hasher: crc32fast::Hasher,
-    byte_count: u64,
-}
-
-impl Write for ChecksumWriter<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.write_all(bytes)?;
-        self.hasher.update(bytes);
-        self.byte_count += bytes.len() as u64;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.file.flush()
-    }
 }
 
 /// Writes one file, which is removed unless it is finished.
@@ -169,21 +149,14 @@ impl FileWriter {
 
     /// Returns the length and the checksum of the written bytes.
     fn write_value(&mut self, value: &impl Serialize) -> io::Result<(u32, u32)> {
-        // A block has a whole timestamp, which can take most of the node's memory, so it is not encoded in one buffer.
-        let output = ChecksumWriter { file: &mut self.file, hasher: crc32fast::Hasher::new(), byte_count: 0 };
-        let mut output = io::BufWriter::with_capacity(2 * BLOCK_BYTES, output);
-        rmp_serde::encode::write_named(&mut output, value).map_err(|error| match error {
-            rmp_serde::encode::Error::InvalidValueWrite(cause) => cause.into(),
-            error => io::Error::other(error),
-        })?;
-        let ChecksumWriter { hasher, byte_count, .. } = output.into_inner()?;
-        self.length += byte_count;
-        Ok((byte_count.try_into().map_err(io::Error::other)?, hasher.finalize()))
+        let bytes = rmp_serde::to_vec_named(value).map_err(io::Error::other)?;
+        self.file.write_all(&bytes)?;
+        self.length += bytes.len() as u64;
+        Ok((bytes.len().try_into().map_err(io::Error::other)?, crc32fast::hash(&bytes)))
     }
 
     pub fn finish(mut self, partition: PartitionId, extent: Extent) -> io::Result<HistoryFile> {
-        let (Extent { lower, upper, is_error }, collection, index) =
-            (extent, partition.collection.0, partition.get_stored_index());
+        let (Extent { lower, upper, is_error }, collection, index) = (extent, partition.collection.0, partition.index);
         let blocks = std::mem::take(&mut self.blocks);
         let (length, checksum) = self.write_value(&Footer { collection, index, lower, upper, blocks })?;
         self.file.write_all([length, checksum, FORMAT_VERSION].map(u32::to_le_bytes).as_flattened())?;
@@ -216,9 +189,7 @@ impl FileReader {
         let file = File::open(&description.path)?;
         let Footer { collection, index, lower, upper, mut blocks } = read_footer(&file)?;
         let HistoryFile { partition, extent, .. } = *description;
-        if (collection, index, Extent { lower, upper, ..extent })
-            != (partition.collection.0, partition.get_stored_index(), extent)
-        {
+        if (collection, index, Extent { lower, upper, ..extent }) != (partition.collection.0, partition.index, extent) {
             return Err(build_corruption_error("its footer does not match its name"));
         }
         if !extent.is_snapshot() {

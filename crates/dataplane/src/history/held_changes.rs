@@ -30,7 +30,7 @@ pub(super) fn lacks_transaction_time(host: &HostState, replica: &Replica) -> boo
     let (metadata, compaction) = (host.cluster.get_metadata(), host.cluster.compaction.borrow().clone());
     let Some(table) = metadata.catalog.get_item(replica.id.collection) else { return false };
     // A later time is unreadable only if compaction passed it before it was held, as it did on the peers.
-    let initial_times = table.created_at.max(replica.valid_times.get_start())..replica.initial_upper;
+    let initial_times = table.created_at..replica.initial_upper;
     let is_missing = |timestamp| initial_times.contains(&timestamp) && !replica.store.is_index_readable(timestamp);
     replica.registered_at.elapsed() < TRANSACTION_WAIT_TIMEOUT
         && compaction.list_transaction_times().any(is_missing)
@@ -40,8 +40,7 @@ pub(super) fn lacks_transaction_time(host: &HostState, replica: &Replica) -> boo
 /// Returns the time after which the holds need every change of the table `replica`.
 fn get_held_since(host: &HostState, replica: &Replica) -> Timestamp {
     let created_at = host.cluster.get_metadata().catalog.get_item(replica.id.collection).map(|item| item.created_at);
-    let first_timestamp = created_at.unwrap_or(Timestamp::MAX).max(replica.valid_times.get_start());
-    host.cluster.compaction.borrow().get_partition_since(replica.id).max(first_timestamp)
+    host.cluster.compaction.borrow().get_partition_since(replica.id).max(created_at.unwrap_or(Timestamp::MAX))
 }
 
 /// Returns whether `replica` has every held change, in memory or in files.

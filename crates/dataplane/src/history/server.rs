@@ -11,7 +11,7 @@ use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{Diff, PartitionId, RowBatchBuilder, SqlError, SqlState, Timestamp, UpdateBatch, work};
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_runtime::timing::OPERATION_TIMEOUT;
-use tidemark_store::{CHUNK_ENTRY_COUNT, Scan, Selection};
+use tidemark_store::{Scan, Selection};
 use tokio::time::Instant;
 
 use super::FilePurpose;
@@ -247,14 +247,14 @@ impl HistoryServer {
         let read_rows = move || {
             let mut rows = RowBatchBuilder::new();
             while rows.get_byte_size() < REPLY_BYTES
-                && let Some(chunk) = scan.try_read_chunk(CHUNK_ENTRY_COUNT).map_err(|_| Refusal::Unavailable)?
+                && let Some(chunk) = scan.next()
             {
                 work::charge_rows(chunk.len().max(1));
                 rows.push_batch(&chunk);
             }
-            Ok::<_, Refusal>((scan, rows.finish()))
+            (scan, rows.finish())
         };
-        let (scan, rows) = pool::run_job(Priority::Background, read_rows).await?;
+        let (scan, rows) = pool::run_job(Priority::Background, read_rows).await;
         let cursor = if scan.is_exhausted() { None } else { Some(self.insert_cursor(Cursor::Scan(scan, timestamp))?) };
         Ok(HistoryReply::Rows(UpdateBatch { timestamp, rows, errors }, cursor))
     }

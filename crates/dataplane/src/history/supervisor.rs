@@ -118,7 +118,9 @@ impl Supervisor {
     ) -> BTreeSet<LogId> {
         let (host, replicas, mut incomplete_logs) = (&self.host, self.host.replicas.load(), BTreeSet::new());
         let mut previous_tables = std::mem::take(&mut self.tables);
-        for (partition, log) in metadata.catalog.list_stored_partitions().filter(|(_, log)| logs.contains(log)) {
+        let tables = metadata.catalog.list_items().filter(|item| item.as_table().is_some());
+        for partition in tables.flat_map(|item| metadata.list_partitions(item.id)) {
+            let Some(log) = metadata.get_log(partition).filter(|log| logs.contains(log)) else { continue };
             let previous = previous_tables.remove(&partition);
             let Some(replica) = replicas.get(&partition) else {
                 let is_new_table = previous.is_none() && self.complete_logs.contains(&log);

@@ -75,8 +75,7 @@ impl IndexBuilds {
     fn build_chunk(&mut self, replica: &Replica) -> bool {
         self.waiting_since = None;
         let stats = replica.store.get_stats();
-        let entry_count =
-            CHUNK_BYTES.saturating_mul(stats.row_count - stats.cold_row_count + 1) / stats.live_bytes.max(1);
+        let entry_count = CHUNK_BYTES.saturating_mul(stats.row_count + 1) / stats.live_bytes.max(1);
         replica.store.build_indexes(entry_count.clamp(1, CHUNK_ENTRY_COUNT))
     }
 

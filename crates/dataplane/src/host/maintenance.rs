@@ -10,7 +10,7 @@ use tidemark_repr::memory::MemoryPool;
 use tidemark_repr::{PartitionId, Timestamp, work};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, MAINTENANCE_INTERVAL};
-use tidemark_store::{Laziness, PartitionStats};
+use tidemark_store::Laziness;
 use tidemark_timeline::{Compaction, HoldKind, Retention};
 use tokio::time::Instant;
 
@@ -36,7 +36,6 @@ const MIN_COMPRESSED_HISTORY_MS: u64 = 15_000;
 /// A replica is searched for such changes in one of this many rounds.
 const COMPRESSION_ROUND_INTERVAL: usize = 4;
 /// Besides the checkpoint that it has, a log needs space for a second one, for as much log again, and for segments.
-/// Cold rows need only the space for their merge.
 const LOG_RESERVE_FACTOR: u64 = 3;
 
 /// Runs until it is dropped. It belongs on the foreground of the pool, because it takes the locks of lookups.
@@ -87,11 +86,7 @@ fn find_file_retention(host: &HostState, partition: PartitionId) -> FileRetentio
         let first_snapshot = replica.snapshot_requests.expire_requests(&compaction);
         first_snapshot.map_or(since, |timestamp| since.min(timestamp.saturating_sub(1)))
     });
-    let is_dropped = metadata.catalog.get_item(partition.collection).is_none_or(|item| {
-        !partition.is_copy()
-            && partition.generation < item.get_partition(0).generation
-            && metadata.get_log(partition).is_none()
-    });
+    let is_dropped = metadata.catalog.get_item(partition.collection).is_none();
     FileRetention {
         since: if is_dropped { Timestamp::MAX } else { since.unwrap_or(compaction.get_partition_since(partition)) },
         is_archive: false,
@@ -125,7 +120,7 @@ struct Maintenance {
     /// The replicas of this round whose changelog is long.
     compressible_replicas: Vec<Arc<Replica>>,
     /// The written timestamp and the size of each replica whose last compaction has left no history.
-    quiet_replicas: HashMap<PartitionId, (Timestamp, PartitionStats)>,
+    quiet_replicas: HashMap<PartitionId, (Timestamp, usize)>,
 }
 
 impl Maintenance {
@@ -181,7 +176,7 @@ impl Maintenance {
         let has_excess_versions = self.usage.count_excess_version_bytes(self.usage.version_bytes) > 0;
         let pin_delay_ms = if has_excess_versions { 0 } else { PIN_DELAY_MS };
         let mut usage = HistoryUsage { budget_bytes: host.config.history_budget_bytes, ..HistoryUsage::default() };
-        let (mut live_bytes, mut cold_bytes) = (0, 0);
+        let mut live_bytes = 0;
         let mut target = Retention { snapshots: compaction.list_snapshot_times().collect(), ..Retention::default() };
         let review_interval = 1 + target.snapshots.len() / REVIEWED_SNAPSHOT_COUNT;
         let quiet_interval = 1 + self.quiet_replicas.len() / QUIET_REPLICA_COUNT;
@@ -191,12 +186,11 @@ impl Maintenance {
         self.round_count += 1;
         for (phase, replica) in (self.round_count..).zip(replicas) {
             let written_timestamp = replica.store.get_written_timestamp();
-            if let Some((_, stats)) =
+            if let Some((_, byte_count)) =
                 self.quiet_replicas.get(&replica.id).filter(|(time, _)| *time == written_timestamp)
                 && !phase.is_multiple_of(quiet_interval)
             {
-                live_bytes += stats.live_bytes;
-                cold_bytes += stats.cold_bytes;
+                live_bytes += byte_count;
                 continue;
             }
             replica.remove_cancelled_waiters();
@@ -207,7 +201,7 @@ impl Maintenance {
             replica.store.compact_lazily(if replica.id.is_copy() { &intervals } else { &target }, laziness);
             let stats = replica.store.get_stats();
             match stats.get_history_bytes() == 0 && written_timestamp < intervals.since {
-                true => self.quiet_replicas.insert(replica.id, (written_timestamp, stats)),
+                true => self.quiet_replicas.insert(replica.id, (written_timestamp, stats.live_bytes)),
                 false => self.quiet_replicas.remove(&replica.id),
             };
             if stats.changelog_bytes > 0
@@ -217,7 +211,6 @@ impl Maintenance {
                 self.compressible_replicas.push(replica.clone());
             }
             live_bytes += stats.live_bytes;
-            cold_bytes += stats.cold_bytes;
             usage.changelog_bytes += stats.changelog_bytes;
             usage.version_bytes += stats.version_bytes;
         }
@@ -226,7 +219,7 @@ impl Maintenance {
         metrics::gauge!("tidemark_history_budget_bytes").set(usage.budget_bytes as f64);
         metrics::gauge!("tidemark_history_bytes").set((usage.changelog_bytes + usage.version_bytes) as f64);
         if host.history.is_durable() {
-            host.history.set_reserve_bytes(LOG_RESERVE_FACTOR * live_bytes as u64 + cold_bytes as u64);
+            host.history.set_reserve_bytes(LOG_RESERVE_FACTOR * live_bytes as u64);
         }
         self.usage = usage;
     }

@@ -10,7 +10,6 @@ mod shared_upper;
 mod skip_requests;
 mod snapshot_requests;
 mod unregistered;
-mod valid_times;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -263,9 +262,7 @@ impl PartitionHost {
 
     fn register_replica(&self, replica: Replica) -> HostedPartition {
         let (id, replica) = (replica.id, Arc::new(replica));
-        let catalog = &self.state.cluster.get_metadata().catalog;
-        replica.update_indexes(catalog);
-        replica.valid_times.set_times(catalog.get_valid_times(id));
+        replica.update_indexes(&self.state.cluster.get_metadata().catalog);
         self.state.unregistered_stores.lock().remove(&id);
         let previous = self.state.replicas.rcu(|replicas| {
             let mut replicas = HashMap::clone(replicas);

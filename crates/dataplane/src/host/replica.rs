@@ -17,7 +17,6 @@ use tokio::time::Instant;
 use super::shared_upper::SharedUpper;
 use super::skip_requests::SkipRequests;
 use super::snapshot_requests::SnapshotRequests;
-use super::valid_times::ValidTimes;
 use crate::history::HistoryDirectory;
 use crate::stream::{CatchUpQueue, Fanout, StreamCursor};
 
@@ -72,7 +71,6 @@ pub(crate) struct Replica {
     pub id: PartitionId,
     pub store: Arc<Partition>,
     pub registered_at: Instant,
-    pub valid_times: ValidTimes,
     /// The upper of `store` at the registration.
     pub initial_upper: Timestamp,
     pub is_restoring_history: AtomicBool,
@@ -109,7 +107,6 @@ impl Replica {
             initial_change_bytes: AtomicUsize::new(store.get_stats().changelog_bytes),
             store,
             registered_at: Instant::now(),
-            valid_times: ValidTimes::default(),
             is_restoring_history: AtomicBool::new(false),
             requested_times: Mutex::default(),
             skip_requests: Arc::default(),
@@ -174,13 +171,6 @@ impl Replica {
         self.fanout.lock().list_working_set(working_set);
     }
 
-    /// Returns the streams that are up to date to their tasks.
-    pub(super) fn detach_streams(&self) {
-        let mut fanout = self.fanout.lock();
-        self.waiters.lock().joining_streams.clear();
-        *fanout = Fanout::default();
-    }
-
     /// Refuses all current and future waiters.
     pub fn retire(&self) {
         let mut fanout = self.fanout.lock();
@@ -210,7 +200,7 @@ impl Replica {
     /// the stream is dropped, which tells its task to continue.
     pub fn attach_stream(&self, mut stream: StreamCursor) {
         let mut waiters = self.waiters.lock();
-        if !waiters.is_retired && !self.valid_times.has_end() && stream.get_frontier() == self.store.get_upper() {
+        if !waiters.is_retired && stream.get_frontier() == self.store.get_upper() {
             waiters.shared_upper.iter().for_each(|shared| shared.add_stream(&mut stream));
             waiters.joining_streams.push(stream);
         }
@@ -219,7 +209,7 @@ impl Replica {
     /// Returns the fan-out, unless the replica is retired or idle. The upper does not advance while it is locked.
     pub fn lock_fanout(&self) -> Option<MutexGuard<'_, Fanout>> {
         let (fanout, waiters) = (self.fanout.lock(), self.waiters.lock());
-        (!waiters.is_retired && !self.valid_times.has_end() && waiters.shared_upper.is_none()).then_some(fanout)
+        (!waiters.is_retired && waiters.shared_upper.is_none()).then_some(fanout)
     }
 
     pub fn create_stream_hold(&self, since: Timestamp) -> StreamHold {
@@ -249,8 +239,7 @@ impl Replica {
             Retention::from_holds(compaction.list_interval_holds(self.id).chain(self.find_stream_hold()));
         let idle_upper = self.waiters.lock().shared_upper.as_ref().map(|_| self.store.get_upper());
         let last_streamed = idle_upper.unwrap_or(self.streamed_upper.load(Ordering::Acquire)).saturating_sub(1);
-        let first_valid = self.valid_times.get_start().min(last_streamed);
-        retention.since = retention.since.max(self.get_evicted_since()).clamp(first_valid, last_streamed);
+        retention.since = retention.since.max(self.get_evicted_since()).min(last_streamed);
         retention
     }
 
@@ -328,7 +317,7 @@ impl Replica {
         if matches!(self.id.stage, Stage::Exchange(_)) {
             return;
         }
-        let indexes = catalog.list_maintained_indexes(self.id.collection);
+        let indexes = catalog.list_indexes(self.id.collection).map(|(_, index)| index.columns.clone());
         let key_columns = self.store.get_key_columns();
         // The primary hash index covers the lookups of an index on the key, until a range needs more.
         let mut column_lists: Vec<_> = indexes.filter(|columns| columns != key_columns).collect();
@@ -364,7 +353,7 @@ impl Replica {
             since: history.get_files(self.id).extend_since(since),
             upper: self.store.get_upper(),
             row_count: stats.row_count,
-            live_bytes: stats.get_total_bytes(),
+            live_bytes: stats.live_bytes,
             history_bytes: stats.get_history_bytes(),
             change_bytes_per_second: self.store.get_change_bytes_per_second(1000),
         }

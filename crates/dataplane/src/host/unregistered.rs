@@ -49,7 +49,6 @@ impl PartitionHost {
             // No file may cover the times before the creation, at which a restored archive can have rows.
             let item = catalog.get_item(replica.id.collection);
             replica.evict_changes(item.map_or(Timestamp::MAX, |item| item.created_at));
-            replica.evict_changes(catalog.get_valid_times(replica.id).start);
         }
         if !compact_replicas().is_above_budget() {
             return true;

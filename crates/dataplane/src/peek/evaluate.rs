@@ -1,16 +1,14 @@
 //! Evaluation of a [`PeekPlan`] over a stream of rows, in bounded memory.
 
-use tidemark_expr::{ColumnOrder, MfpEvaluator, ScalarExpr};
+use tidemark_expr::{Accumulator, AggregateExpr, ColumnOrder, MfpEvaluator, ScalarExpr};
 use tidemark_protocol::peek::{PeekPlan, Reduction};
+use tidemark_repr::hash::HashMap;
+use tidemark_repr::limits::{RowCount, ValueTotal};
+use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 use tidemark_repr::{
-    Datum, Diff, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState,
+    Arena, Datum, DatumBuffer, Diff, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError,
+    SqlResult, SqlState,
 };
-
-use super::aggregation::Aggregation;
-use super::column_transformer::ColumnTransformer;
-
-/// A chunk of this many rows repays the compilation of kernels.
-const MIN_PREFILTERED_ROW_COUNT: usize = 256;
 
 /// No result is larger, whatever the peek allows, so that it fits a frame.
 const MAX_RESULT_BYTES: usize = 512 << 20;
@@ -31,17 +29,11 @@ fn check_multiplicity(count: Diff) -> SqlResult<()> {
     Ok(())
 }
 
-pub(crate) struct PlanEvaluator {
+pub(super) struct PlanEvaluator {
     mfp: Option<MfpEvaluator>,
-    /// Replaces `mfp` before an aggregation.
-    transformer: Option<Box<ColumnTransformer>>,
-    /// The predicates that were moved out of `mfp` at the first large chunk. `None` until then.
-    prefilter: Option<Option<Box<ColumnTransformer>>>,
     reducer: Reducer,
     /// The input column that a top-k sorts by first, if it is stored in every row.
     sort_column: Option<usize>,
-    /// The message of [`Reduction::FailingRow`].
-    sought_message: Option<String>,
     state_bytes: usize,
     max_bytes: usize,
 }
@@ -52,7 +44,7 @@ pub struct Reducer(ReducerState);
 enum ReducerState {
     Rows { rows: RowBatchBuilder, remaining_count: Option<usize> },
     TopK(TopK),
-    Aggregate(Box<Aggregation>),
+    Aggregate(Box<Aggregation>, MemoryAccount),
 }
 
 /// A row that this column excludes is not evaluated, so the plan must have no error to raise for it.
@@ -66,19 +58,8 @@ fn find_stored_sort_column(PeekPlan { mfp, reduction }: &PeekPlan) -> Option<usi
 impl PlanEvaluator {
     pub fn new(plan: Option<PeekPlan>, max_bytes: usize) -> Self {
         let sort_column = plan.as_ref().and_then(find_stored_sort_column);
-        let arity = plan.as_ref().map_or(0, |plan| plan.mfp.get_output_arity());
-        let (mfp, transformer, reduction) = match plan {
-            Some(PeekPlan { mfp, reduction: reduction @ Reduction::Aggregate { .. } }) => {
-                (None, Some(Box::new(ColumnTransformer::new(mfp))), reduction)
-            }
-            Some(PeekPlan { mfp, reduction }) => (Some(MfpEvaluator::new(mfp)), None, reduction),
-            None => (None, None, Reduction::None),
-        };
-        let sought_message = if let Reduction::FailingRow(message) = &reduction { Some(message.clone()) } else { None };
-        let reducer = Reducer::new(reduction, arity, max_bytes.min(MAX_RESULT_BYTES));
-        // The sort column of a rejected row can still end an ordered scan.
-        let prefilter = sort_column.map(|_| None);
-        Self { mfp, sought_message, transformer, prefilter, reducer, sort_column, state_bytes: 0, max_bytes }
+        let (mfp, reduction) = plan.map(|plan| (MfpEvaluator::new(plan.mfp), plan.reduction)).unzip();
+        Self { mfp, reducer: Reducer::new(reduction.unwrap_or_default()), sort_column, state_bytes: 0, max_bytes }
     }
 
     /// Declares whether the rows arrive sorted by the first column of a top-k.
@@ -106,30 +87,6 @@ impl PlanEvaluator {
             self.state_bytes = rows.get_byte_size();
             return check_size(self.state_bytes, self.max_bytes);
         }
-        if let (Some(transformer), ReducerState::Aggregate(aggregation)) = (&mut self.transformer, &mut self.reducer.0)
-        {
-            input.iter().try_for_each(|(_, count)| check_multiplicity(count))?;
-            aggregation.push_transformed_rows(input, transformer)?;
-            self.state_bytes = aggregation.get_state_bytes();
-            return check_size(self.state_bytes, self.max_bytes);
-        }
-        if let (None, Some(evaluator), MIN_PREFILTERED_ROW_COUNT..) = (&self.prefilter, &mut self.mfp, input.len()) {
-            let mut mfp = evaluator.get_mfp().clone();
-            self.prefilter = Some(ColumnTransformer::extract_filter(&mut mfp).map(Box::new));
-            *evaluator = MfpEvaluator::new(mfp);
-        }
-        let Some(Some(prefilter)) = &mut self.prefilter else { return self.evaluate_rows(input.iter()) };
-        let mut is_accepted = vec![false; input.len()];
-        prefilter.transform_rows(input, |_, indexes| {
-            indexes.iter().for_each(|index| is_accepted[*index as usize] = true);
-            Ok(())
-        })?;
-        self.evaluate_rows(
-            input.iter().zip(is_accepted).filter_map(|(update, is_accepted)| is_accepted.then_some(update)),
-        )
-    }
-
-    fn evaluate_rows<'a>(&mut self, input: impl Iterator<Item = (&'a RowRef, Diff)>) -> SqlResult<()> {
         for (mut row, count) in input {
             if self.get_remaining_count() == Some(0) {
                 break;
@@ -141,11 +98,7 @@ impl PlanEvaluator {
                 continue;
             }
             if let Some(mfp) = &mut self.mfp {
-                let output = match (mfp.evaluate(row), &self.sought_message) {
-                    (result, None) => result?,
-                    (result, Some(message)) => result.is_err_and(|error| error.message == *message).then_some(row),
-                };
-                let Some(output) = output else { continue };
+                let Some(output) = mfp.evaluate(row)? else { continue };
                 row = output;
             }
             self.state_bytes = self.reducer.push_row(row, count)?;
@@ -162,19 +115,18 @@ impl PlanEvaluator {
 }
 
 impl Reducer {
-    /// Creates a reducer that has seen no row. The expressions of `reduction` must be bound, and read rows of
-    /// `input_arity` columns. An aggregation fails with 53200 if one batch takes its state far above `max_bytes`.
-    pub fn new(reduction: Reduction, input_arity: usize, max_bytes: usize) -> Self {
+    /// Creates a reducer that has seen no row. The expressions of `reduction` must be bound.
+    pub fn new(reduction: Reduction) -> Self {
         Self(match reduction {
             Reduction::None => ReducerState::Rows { rows: RowBatchBuilder::new(), remaining_count: None },
             Reduction::Limit(limit) => {
                 ReducerState::Rows { rows: RowBatchBuilder::new(), remaining_count: Some(limit) }
             }
-            Reduction::FailingRow(_) => ReducerState::Rows { rows: RowBatchBuilder::new(), remaining_count: Some(1) },
             Reduction::TopK { order, limit } => ReducerState::TopK(TopK { order, limit, ..TopK::default() }),
-            Reduction::Aggregate { group_key, aggregates } => {
-                ReducerState::Aggregate(Box::new(Aggregation::new(input_arity, group_key, aggregates, max_bytes)))
-            }
+            Reduction::Aggregate { group_key, aggregates } => ReducerState::Aggregate(
+                Box::new(Aggregation { group_key, aggregates, ..Aggregation::default() }),
+                MemoryAccount::new(MemoryKind::Buffer),
+            ),
         })
     }
 
@@ -193,7 +145,7 @@ impl Reducer {
         match &mut self.0 {
             ReducerState::Rows { rows, .. } => Ok(rows.finish()),
             ReducerState::TopK(top) => Ok(top.finish()),
-            ReducerState::Aggregate(aggregation) => aggregation.finish(),
+            ReducerState::Aggregate(aggregation, _) => aggregation.finish(),
         }
     }
 
@@ -206,8 +158,9 @@ impl Reducer {
                 Ok(rows.get_byte_size())
             }
             ReducerState::TopK(top) => Ok(top.push_row(row, count)),
-            ReducerState::Aggregate(aggregation) => {
-                aggregation.push_row(row, count).map(|()| aggregation.get_state_bytes())
+            ReducerState::Aggregate(aggregation, memory) => {
+                memory.charge_allocations(|| aggregation.push_row(row, count))?;
+                Ok(memory.get_bytes())
             }
         }
     }
@@ -298,6 +251,87 @@ impl TopK {
 
 fn measure_candidate(candidate: &(Key, Row, Diff)) -> usize {
     size_of_val(candidate) + candidate.0.get_heap_size() + candidate.1.get_heap_size()
+}
+
+#[derive(Default)]
+struct Aggregation {
+    group_key: Vec<ScalarExpr>,
+    aggregates: Vec<AggregateExpr>,
+    groups: HashMap<Key, (Row, Vec<Accumulator>)>,
+    arena: Arena,
+    columns: DatumBuffer,
+    arguments: DatumBuffer,
+    key: KeyPacker,
+    group_row: RowPacker,
+    row_count: RowCount,
+}
+
+impl Aggregation {
+    fn push_row(&mut self, row: &RowRef, count: Diff) -> SqlResult<()> {
+        self.row_count.add_diff(count)?;
+        self.arena.reset();
+        let (mut columns, mut arguments) = (self.columns.take(), self.arguments.take());
+        columns.extend(row);
+        evaluate_all(&self.group_key, &columns, &self.arena, &mut arguments)?;
+        let mut total = ValueTotal::default();
+        total.add_values(&arguments)?;
+        // An unallocated buffer has a dangling pointer, which makes a vectorized `memcmp` very slow.
+        let is_global = arguments.is_empty();
+        let key = if is_global { &[0][..0] } else { self.key.pack(arguments.iter().copied()) };
+        let group_row = self.group_row.pack(arguments.iter().copied());
+        let (representative, accumulators) =
+            self.groups.entry_ref(key).or_insert_with(|| (group_row.to_row(), create_accumulators(&self.aggregates)));
+        if !is_global && group_row < &**representative {
+            *representative = group_row.to_row();
+        }
+        for (aggregate, accumulator) in self.aggregates.iter().zip(accumulators) {
+            if let Some(filter) = &aggregate.filter
+                && !filter.evaluate(&columns, &self.arena)?.is_true()
+            {
+                continue;
+            }
+            evaluate_all(&aggregate.arguments, &columns, &self.arena, &mut arguments)?;
+            total.add_values(&arguments)?;
+            accumulator.update(&arguments, count);
+        }
+        self.columns.restore(columns);
+        self.arguments.restore(arguments);
+        Ok(())
+    }
+
+    fn finish(&mut self) -> SqlResult<RowBatch> {
+        if self.group_key.is_empty() && self.groups.is_empty() {
+            self.groups.insert(Key::EMPTY, (Row::EMPTY, create_accumulators(&self.aggregates)));
+        }
+        let mut rows = RowBatchBuilder::new();
+        for (group_row, accumulators) in self.groups.values() {
+            self.group_row.clear();
+            self.group_row.push_row(group_row);
+            self.arena.reset();
+            for (aggregate, accumulator) in self.aggregates.iter().zip(accumulators) {
+                self.group_row.try_extend([accumulator.finish(&aggregate.function, &self.arena)?])?;
+            }
+            rows.push(self.group_row.as_row(), 1);
+        }
+        Ok(rows.finish())
+    }
+}
+
+fn create_accumulators(aggregates: &[AggregateExpr]) -> Vec<Accumulator> {
+    aggregates.iter().map(|aggregate| Accumulator::new_monotonic(&aggregate.function, aggregate.is_distinct)).collect()
+}
+
+fn evaluate_all<'a>(
+    expressions: &'a [ScalarExpr],
+    columns: &[Datum<'a>],
+    arena: &'a Arena,
+    output: &mut Vec<Datum<'a>>,
+) -> SqlResult<()> {
+    output.clear();
+    for expression in expressions {
+        output.push(expression.evaluate(columns, arena)?);
+    }
+    Ok(())
 }
 
 #[cfg(test)]

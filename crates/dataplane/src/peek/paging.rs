@@ -16,7 +16,7 @@ use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Sender};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
-use super::server::{convert_scan_error, open_peek, wait_with_reports};
+use super::server::{open_peek, wait_with_reports};
 use crate::host::HostState;
 
 /// The most scans of one frontend. They are not parked peeks, so that idle cursors cannot make other reads fail.
@@ -122,7 +122,7 @@ impl PagedPeek {
             if let Some(running) = job.take_if(|_| rows.is_empty()) {
                 match wait_with_reports(Box::pin(running.read_page(page_bytes)), report_progress).await {
                     Ok(page) => (rows, job) = page,
-                    Err(error) => return Ok(convert_scan_error(error)),
+                    Err(error) => return Ok(Outcome::Failed(error)),
                 }
             }
             let page = Outcome::Rows(rows.split_prefix(page_bytes));

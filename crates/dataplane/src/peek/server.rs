@@ -14,7 +14,7 @@ use tidemark_protocol::peek::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, Pe
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::memory::BlockCacheScope;
-use tidemark_repr::work::{INLINE_QUOTA, charge_work, estimate_row_work, run_within_memory, try_within_quota};
+use tidemark_repr::work::{INLINE_QUOTA, charge_work, estimate_row_work, try_within_quota};
 use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_runtime::task::JoinSet;
@@ -119,7 +119,7 @@ impl Server {
                     if outcome.is_none() {
                         replica.request_key_index(&peek.selection);
                     }
-                    outcome.filter(|_| replica.valid_times.includes_all_from(timestamp))
+                    outcome
                 };
                 let answer_peek =
                     |(index, peek)| (index, try_peek(&peek).unwrap_or(Outcome::Refused(Refusal::Unavailable)));
@@ -223,7 +223,7 @@ fn serve_request(
 
 /// Returns the time that `replica` must complete before it can answer `peek` at `timestamp`.
 fn find_required_time(replica: &Replica, timestamp: Timestamp, peek: &Peek) -> Timestamp {
-    peek.get_earliest_time(timestamp).max(replica.store.get_as_of().max(replica.valid_times.get_start()).min(timestamp))
+    peek.get_earliest_time(timestamp).max(replica.store.get_as_of().min(timestamp))
 }
 
 fn start_peek(replica: &Replica, timestamp: Timestamp, peek: Peek) -> Progress {
@@ -234,9 +234,6 @@ fn start_peek(replica: &Replica, timestamp: Timestamp, peek: Peek) -> Progress {
             return Progress::Parked(peek);
         }
         read_timestamp = timestamp.min(upper - 1);
-    }
-    if let Err(refusal) = replica.valid_times.check_timestamp(read_timestamp) {
-        return Progress::Finished(Outcome::Refused(refusal));
     }
     match read_without_waiting(replica, read_timestamp, &peek) {
         Ok(progress) => progress,
@@ -277,8 +274,7 @@ fn look_up_keys(store: &Partition, timestamp: Timestamp, peek: &Peek, entry_limi
 }
 
 /// Returns the answer to `peek` from its stored `rows`, unless its expressions are expensive or fail.
-#[inline]
-pub(crate) fn apply_plan(rows: RowBatch, peek: &Peek) -> Option<RowBatch> {
+fn apply_plan(rows: RowBatch, peek: &Peek) -> Option<RowBatch> {
     let Some(plan) = peek.plan.as_deref() else { return (rows.get_byte_size() <= peek.max_bytes).then_some(rows) };
     try_within_quota(INLINE_QUOTA, || {
         let mut evaluator = PlanEvaluator::new(Some(plan.clone()), peek.max_bytes);
@@ -288,7 +284,12 @@ pub(crate) fn apply_plan(rows: RowBatch, peek: &Peek) -> Option<RowBatch> {
 
 /// Answers `peek` from `store` on the calling thread, unless that takes more than `entry_limit` index entries
 /// or its expressions are expensive. An error gives `None` too.
-fn read_bounded(store: &Arc<Partition>, timestamp: Timestamp, peek: &Peek, entry_limit: usize) -> Option<RowBatch> {
+pub(crate) fn read_bounded(
+    store: &Arc<Partition>,
+    timestamp: Timestamp,
+    peek: &Peek,
+    entry_limit: usize,
+) -> Option<RowBatch> {
     if let Some(rows) = look_up_keys(store, timestamp, peek, entry_limit) {
         return apply_plan(rows, peek);
     } else if matches!((&peek.selection, &peek.plan), (Selection::Keys { .. }, None)) {
@@ -339,20 +340,9 @@ async fn finish_peek(
     report_progress: impl Fn(),
 ) -> Result<Outcome, Refusal> {
     Ok(match wait_for_scan(host, timestamp, progress, &report_progress).await? {
-        Ok(job) => wait_with_reports(Box::pin(job.run_on_pool(permit)), &report_progress)
-            .await
-            .map_or_else(convert_scan_error, Outcome::Rows),
+        Ok(job) => wait_with_reports(Box::pin(job.run_on_pool(permit)), &report_progress).await.into(),
         Err(outcome) => outcome,
     })
-}
-
-/// Returns the outcome of a scan that has failed with `error`. Another replica can answer in place of a corrupt file.
-pub(super) fn convert_scan_error(error: SqlError) -> Outcome {
-    if error.state == SqlState::DATA_CORRUPTED {
-        Outcome::Refused(Refusal::Unavailable)
-    } else {
-        Outcome::Failed(error)
-    }
 }
 
 /// The scan of a peek, or its outcome if it needs no further one.
@@ -474,11 +464,7 @@ impl ScanJob {
     /// Reads about `entry_limit` entries on a thread that answers reads. After `None` the job is unusable.
     fn try_steps_inline(&mut self, entry_limit: usize) -> Option<()> {
         try_within_quota(INLINE_QUOTA + estimate_row_work(entry_limit, 0), || {
-            while self.result.is_none()
-                && self.entry_count < entry_limit
-                && !self.scan.needs_long_undo()
-                && !self.scan.reads_files()
-            {
+            while self.result.is_none() && self.entry_count < entry_limit && !self.scan.needs_long_undo() {
                 self.run_step();
             }
         })
@@ -522,16 +508,10 @@ impl ScanJob {
         let remaining_count = self.evaluator.get_remaining_count().unwrap_or(usize::MAX);
         let entry_limit = remaining_count.max(self.entry_count).clamp(MIN_CHUNK_ENTRY_COUNT, CHUNK_ENTRY_COUNT);
         self.entry_count += entry_limit;
-        let rows = match self.scan.try_read_chunk(entry_limit) {
-            Ok(rows) => rows.unwrap_or_default(),
-            Err(error) => {
-                self.result = Some(Err(SqlError::new(SqlState::DATA_CORRUPTED, error.to_string())));
-                return false;
-            }
-        };
+        let rows = self.scan.read_chunk(entry_limit).unwrap_or_default();
         let visited_count = if self.scan.is_exhausted() { rows.len() } else { rows.len().max(entry_limit) };
         charge_work(estimate_row_work(visited_count, rows.get_byte_size()));
-        if let Err(error) = run_within_memory(|| self.evaluator.push_rows(&rows)).flatten() {
+        if let Err(error) = self.evaluator.push_rows(&rows) {
             self.result = Some(Err(error));
         } else if self.scan.is_exhausted() || self.evaluator.get_remaining_count() == Some(0) {
             self.result = Some(self.evaluator.finish());

@@ -108,7 +108,7 @@ impl Rounds {
         cursors.sort_by_key(|cursor| Reverse(cursor.progress.position));
         while let Some(frontier) = cursors.last().map(StreamCursor::get_frontier) {
             let upper = self.replica.store.get_upper();
-            let Some(changes) = read_changelog(&self.replica, frontier, PASS_CHUNK_COUNT * self.chunk_bytes) else {
+            let Ok(changes) = self.replica.store.get_changes(frontier - 1, PASS_CHUNK_COUNT * self.chunk_bytes) else {
                 // Its task reads from disk instead.
                 cursors.pop();
                 continue;
@@ -140,11 +140,6 @@ impl Rounds {
         });
         self.submit_cursors(cursors);
     }
-}
-
-/// Returns about `limit_bytes` of the changes from `frontier` on, if they are in memory.
-fn read_changelog(replica: &Replica, frontier: Timestamp, limit_bytes: usize) -> Option<Changes> {
-    replica.valid_times.clamp_changes(replica.store.get_changes(frontier - 1, limit_bytes).ok()?, frontier).ok()
 }
 
 fn can_send(cursor: &StreamCursor) -> bool {
@@ -183,7 +178,7 @@ async fn send_delivery(Delivery { messages, cursors, .. }: Delivery, priority: P
 fn join_fanout(replica: &Replica, cursors: Vec<StreamCursor>, chunk_bytes: usize) -> Vec<StreamCursor> {
     let Some(mut fanout) = replica.lock_fanout().filter(|fanout| fanout.is_compilation_due()) else { return cursors };
     let frontier = cursors.iter().map(StreamCursor::get_frontier).min().expect("a stream joins");
-    let Some(changes) = read_changelog(replica, frontier, PASS_CHUNK_COUNT * chunk_bytes) else { return cursors };
+    let Ok(changes) = replica.store.get_changes(frontier - 1, PASS_CHUNK_COUNT * chunk_bytes) else { return cursors };
     let (deliveries, _) = run_without_waiting(|| Pass::new(changes, cursors, chunk_bytes).build_deliveries());
     let (upper, mut current) = (replica.store.get_upper(), Vec::new());
     for Delivery { messages, cursors, .. } in deliveries {
@@ -207,7 +202,7 @@ pub(super) async fn send_changes(task: &StreamTask, cursor: StreamCursor) -> Res
     }
     if store.get_written_timestamp() >= frontier && !task.stream.mfp.as_deref().is_some_and(has_builtin) {
         Rounds { replica: task.replica.clone(), priority, chunk_bytes }.submit_cursors(vec![cursor]);
-    } else if let Some(changes) = read_changelog(&task.replica, frontier, chunk_bytes) {
+    } else if let Ok(changes) = store.get_changes(frontier - 1, chunk_bytes) {
         send_own_pass(task, changes, cursor).await;
     }
     Ok(())
@@ -231,8 +226,7 @@ async fn send_history(task: &StreamTask, mut cursor: StreamCursor) -> Result<(),
     }
     let (stream, frontier, chunk_bytes) = (&task.stream, cursor.get_frontier(), task.host.config.stream_chunk_bytes);
     let read_prefix = async || {
-        let changes = task.host.read_changes(&task.replica, frontier - 1, chunk_bytes).await?;
-        let mut changes = task.replica.valid_times.clamp_changes(changes, frontier)?;
+        let mut changes = task.host.read_changes(&task.replica, frontier - 1, chunk_bytes).await?;
         let large_bytes = truncate_at_large_timestamp(&mut changes, frontier, WINDOW_CHUNK_COUNT * chunk_bytes);
         Ok::<_, Refusal>((changes, large_bytes))
     };

@@ -42,11 +42,6 @@ impl OpenStream {
         byte_count == 0 || self.credit_bytes.fetch_sub(byte_count, Ordering::AcqRel) > byte_count
     }
 
-    /// Tells the consumer that its transformation has taken `cpu_time`. This message needs no cursor, because it has no order.
-    pub fn report_cost(&self, cpu_time: std::time::Duration) {
-        self.sender.send(&StreamResponse::Cost { id: self.id, cpu_us: cpu_time.as_micros() as u64 }).ok();
-    }
-
     /// Returns the class of the stream's work while it is behind.
     pub fn get_priority(&self) -> Priority {
         if self.is_serving.load(Ordering::Relaxed) { Priority::CatchUp } else { Priority::Background }

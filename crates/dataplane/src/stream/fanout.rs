@@ -218,12 +218,6 @@ impl Fanout {
         self.transformer.transform_batch(input, Some(EVALUATION_QUOTA), |position, result| {
             push_output(UNCHANGED_OUTPUT + 1 + position, result);
         });
-        for (position, cpu_time) in self.transformer.take_costs() {
-            let output_index = UNCHANGED_OUTPUT + 1 + position;
-            let active = self.streams.iter().filter(|(_, index)| *index == output_index).map(|(live, _)| live);
-            let idle = self.idle_streams.get(&output_index).into_iter().flatten();
-            active.chain(idle).for_each(|live| live.stream.report_cost(cpu_time));
-        }
         if !is_sorted {
             self.sort_streams();
         }

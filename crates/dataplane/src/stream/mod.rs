@@ -2,7 +2,6 @@
 
 mod admission;
 mod catch_up;
-mod cost_meter;
 mod cursor;
 mod fanout;
 mod idle_sets;

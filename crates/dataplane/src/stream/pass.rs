@@ -130,10 +130,6 @@ impl Pass {
         if self.has_unchanged_member {
             push_result(UNCHANGED_OUTPUT, Ok(input));
         }
-        for (position, cpu_time) in self.transformer.take_costs() {
-            let members = self.members.iter().filter(|(_, index)| *index == UNCHANGED_OUTPUT + 1 + position);
-            members.for_each(|(cursor, _)| cursor.stream.report_cost(cpu_time));
-        }
         !self.is_complete()
     }
 

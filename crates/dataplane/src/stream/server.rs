@@ -105,11 +105,6 @@ async fn serve_stream(
     let _closed_mark = scopeguard::guard(replica.clone(), |replica| replica.mark_stream_closed());
     let mut task =
         StreamTask { host, stream: stream.clone(), hold: replica.create_stream_hold(start.get_since()), replica };
-    // A table has a history at once, but its next cut can start or end its generation.
-    if task.host.history.is_durable() {
-        task.replica.wait_until_complete(start.get_since()).await?;
-        task.replica.valid_times.check_timestamp(start.get_since())?;
-    }
     // Fails at once if the changes after the start are gone, unless a view may need only the snapshot for a transaction.
     if !matches!(start, StreamStart::Snapshot { as_of } if task.host.cluster.compaction.borrow().has_transaction_at(as_of))
     {
@@ -128,7 +123,6 @@ async fn serve_stream(
     let mut was_attached = false;
     loop {
         let frontier = progress.position.timestamp;
-        task.replica.valid_times.check_timestamp(frontier)?;
         task.hold.renew(frontier - 1);
         task.wait_for_credit().await;
         let (cursor, returned_progress) = StreamCursor::new(stream.clone(), task.hold.clone(), progress);

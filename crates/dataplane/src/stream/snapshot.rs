@@ -134,8 +134,7 @@ impl SnapshotQueue {
 
     fn try_admit_small_scan(&self, task: &StreamTask) -> Option<SemaphorePermit<'_>> {
         let stats = task.replica.store.get_stats();
-        let byte_count =
-            u32::try_from(stats.get_total_bytes()).ok().filter(|_| stats.row_count < MIN_SHARED_ROW_COUNT)?;
+        let byte_count = u32::try_from(stats.live_bytes).ok().filter(|_| stats.row_count < MIN_SHARED_ROW_COUNT)?;
         self.small_scan_budget.try_acquire_many(byte_count).ok()
     }
 
@@ -191,16 +190,12 @@ struct SharedScan {
     scan: Scan,
     as_of: Timestamp,
     transformation: Transformation,
-    /// Whether a file could not be read.
-    has_failed: bool,
 }
 
 impl SharedScan {
     /// Transforms one chunk, and returns whether there is more input and room for more output.
     fn run_step(&mut self) -> bool {
-        let result = self.scan.try_read_chunk(CHUNK_ENTRY_COUNT);
-        self.has_failed = result.is_err();
-        let Ok(Some(rows)) = result else { return false };
+        let Some(rows) = self.scan.read_chunk(CHUNK_ENTRY_COUNT) else { return false };
         charge_rows(CHUNK_ENTRY_COUNT);
         let input = UpdateBatch::new(self.as_of, rows);
         self.transformation.push_input(&input);
@@ -266,19 +261,12 @@ async fn send_scan(members: Vec<Member>, scan: Scan, as_of: Timestamp) {
     metrics::counter!("tidemark_snapshot_undone_rows_total").increment(scan.count_undo_rows() as u64);
     let mut errors = scan.get_errors().to_vec();
     let transformation = Transformation::new(members.iter().map(|member| member.task.stream.mfp.as_deref()));
-    let mut job = SharedScan { scan, as_of, transformation, has_failed: false };
+    let mut job = SharedScan { scan, as_of, transformation };
     // A member that has left keeps its index, and its output is discarded.
     let mut members: Vec<_> = members.into_iter().map(Some).collect();
     while members.iter().any(Option::is_some) {
         job = pool::run_slice(priority, job, SharedScan::run_step).await;
-        if job.has_failed {
-            // A member that is dropped gets `Refusal::Unavailable`.
-            return;
-        }
         priority = Priority::Background;
-        for (index, cpu_time) in job.transformation.take_costs() {
-            members[index].iter().for_each(|member| member.task.stream.report_cost(cpu_time));
-        }
         for (index, member) in members.iter_mut().enumerate() {
             let outputs = job.transformation.take_outputs(index);
             let Some(Member { task, contents, mut reply }) = member.take() else { continue };

@@ -1,7 +1,5 @@
 //! Collects the next message of each of several streams that read the same snapshot.
 
-use std::time::Duration;
-
 use smallvec::SmallVec;
 use tidemark_expr::Mfp;
 use tidemark_protocol::replica::Refusal;
@@ -98,11 +96,6 @@ impl Transformation {
         self.transformer.transform_batch(input, None, |position, output| {
             self.messages[self.transformed_indexes[position]].push_output(output);
         });
-    }
-
-    /// Removes the CPU times of the inputs so far, each with the index of its stream.
-    pub fn take_costs(&mut self) -> impl Iterator<Item = (usize, Duration)> {
-        self.transformer.take_costs().map(|(position, cpu_time)| (self.transformed_indexes[position], cpu_time))
     }
 
     /// Removes the outputs so far of the stream at `index`. After an error the stream must end.

@@ -5,7 +5,6 @@
 //! halves of an update that changes no projected column.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use tidemark_expr::{Function, Mfp, MfpEvaluator, ScalarExpr};
 use tidemark_repr::work::{Work, measure_work, try_within_quota};
@@ -13,14 +12,10 @@ use tidemark_repr::{
     Diff, KeyPacker, LocatedRows, RowBatch, RowBatchBuilder, RowIndex, SqlError, SummingWriter, UpdateBatch, hash_key,
 };
 
-use super::cost_meter::CostMeter;
 use super::predicate_index::PredicateIndex;
 
 /// The output of one [`Mfp`] for one batch may exceed twice the input by this much.
 pub(super) const MAX_EXPANSION_BYTES: usize = 64 << 20;
-
-/// The CPU time from which an [`Mfp`] is reported. A report costs about a hundredth of that.
-const MIN_REPORTED_COST: Duration = Duration::from_micros(500);
 
 /// An [`Mfp`] was abandoned in the middle of a batch, because of its output's size or its work.
 #[derive(Debug)]
@@ -142,10 +137,6 @@ impl Output {
 pub(super) struct BatchTransformer {
     index: PredicateIndex,
     outputs: Vec<Output>,
-    /// One for each of `outputs`.
-    meters: Vec<CostMeter>,
-    /// Positions of outputs, each with CPU time to report.
-    costs: Vec<(usize, Duration)>,
     /// The number of leading columns that the index and the projections read.
     located_column_count: usize,
     /// The positions of the outputs whose selection is not empty.
@@ -172,8 +163,7 @@ impl BatchTransformer {
         let indexed_columns = hashed_columns.chain(index.columns.iter().map(|column_index| &column_index.column));
         let projected_counts = outputs.iter().map(|output| output.program.count_located_columns());
         let located_column_count = indexed_columns.map(|column| column + 1).chain(projected_counts).max().unwrap_or(0);
-        let meters = outputs.iter().map(|_| CostMeter::default()).collect();
-        Self { index, outputs, meters, located_column_count, ..Self::default() }
+        Self { index, outputs, located_column_count, ..Self::default() }
     }
 
     /// Calls `emit` with the position of each [`Mfp`] whose output for `input` is not empty, or which
@@ -196,7 +186,6 @@ impl BatchTransformer {
         for position in self.started_outputs.drain(..) {
             let output = &mut self.outputs[position];
             output.is_started = false;
-            self.costs.extend(self.meters[position].take_cpu_time(MIN_REPORTED_COST).map(|time| (position, time)));
             output.errors.extend_from_slice(&input.errors);
             let mut errors = std::mem::take(&mut output.errors);
             if output.has_exceeded_limit() {
@@ -209,13 +198,8 @@ impl BatchTransformer {
         }
     }
 
-    /// Removes the CPU times of the transformed batches, each with the position of its [`Mfp`].
-    pub fn take_costs(&mut self) -> impl Iterator<Item = (usize, Duration)> {
-        self.costs.drain(..)
-    }
-
     fn push_rows(&mut self, rows: &RowBatch, limits: (usize, Option<Work>)) {
-        let Self { index, outputs, located_column_count, selected_outputs, started_outputs, key, meters, .. } = self;
+        let Self { index, outputs, located_column_count, selected_outputs, started_outputs, key } = self;
         let mut chunk = LocatedRows::new(rows, *located_column_count);
         while let Some(row_indexes) = chunk.load_chunk() {
             let mut select_row = |row_index, filters: &[u32]| {
@@ -244,8 +228,7 @@ impl BatchTransformer {
             }
             for filter in selected_outputs.drain(..).chain(index.unindexed.iter().copied()) {
                 started_outputs.extend(outputs[filter as usize].start_batch(limits).then_some(filter as usize));
-                let output = &mut outputs[filter as usize];
-                meters[filter as usize].measure_call(output.selection.len(), || output.push_selection(&chunk));
+                outputs[filter as usize].push_selection(&chunk);
             }
         }
     }

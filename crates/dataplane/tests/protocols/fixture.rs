@@ -143,7 +143,6 @@ impl Deployment {
         let view = MaterializedView {
             column_timestamps: Vec::new(),
             has_replaced_key: false,
-            dataflow_plan: Default::default(),
             columns: ["key", "value"].map(|name| Column::new(name, ScalarType::Int8)).into(),
             key_columns: vec![0],
             plan: RelationExpr::Get { collection: CollectionId(0), arity: 2, padding: Row::EMPTY },

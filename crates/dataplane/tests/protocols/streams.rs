@@ -405,12 +405,8 @@ async fn a_large_timestamp_is_sent_in_chunks_within_the_credit() {
     let mut is_complete = false;
     while !is_complete {
         if credit_bytes <= 0 {
-            let receive_updates = async {
-                while matches!(
-                    receiver.receive().await,
-                    Ok(StreamResponse::Advance { upper: 0, .. } | StreamResponse::Cost { .. })
-                ) {}
-            };
+            let receive_updates =
+                async { while matches!(receiver.receive().await, Ok(StreamResponse::Advance { upper: 0, .. })) {} };
             assert_pending(receive_updates).await;
             sender.send(&StreamRequest::Grant { id: 1, credit_bytes: WINDOW_BYTES }).unwrap();
             credit_bytes += WINDOW_BYTES;
@@ -422,7 +418,6 @@ async fn a_large_timestamp_is_sent_in_chunks_within_the_credit() {
                 is_complete = true;
                 (group, 0)
             }
-            StreamResponse::Cost { .. } => continue,
             _ => panic!("the stream has ended"),
         };
         let byte_count = measure_credit_bytes(&group.batches);
@@ -488,9 +483,7 @@ async fn streams_join_the_fanout_although_each_pass_takes_longer_than_a_tick() {
         while idle_count < STREAM_COUNT {
             match receiver.receive().await.unwrap() {
                 StreamResponse::JoinIdleSet { .. } => idle_count += 1,
-                StreamResponse::Advance { .. }
-                | StreamResponse::AdvanceIdleSet { .. }
-                | StreamResponse::Cost { .. } => {}
+                StreamResponse::Advance { .. } | StreamResponse::AdvanceIdleSet { .. } => {}
                 _ => panic!("a stream has ended or left the fan-out"),
             }
         }

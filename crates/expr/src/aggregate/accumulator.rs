@@ -13,7 +13,7 @@ use tidemark_repr::{Arena, Datum, Diff, Key, Row, ScalarType, SqlResult, consoli
 use super::collect::finish_collection;
 use super::extremes::ExtremeMultiset;
 use super::multiset::{Multiset, SortedRow};
-use super::sum::{JointMoments, Moments, Sum};
+use super::sum::{Moments, Sum};
 use super::word::WordType;
 use super::{AggregateFunction, AggregateKind};
 
@@ -42,7 +42,6 @@ enum State {
     /// The whole argument lists.
     Arguments(Multiset),
     Distinct(Box<Distinct>),
-    JointMoments(Box<JointMoments>),
 }
 
 impl Accumulator {
@@ -54,7 +53,6 @@ impl Accumulator {
             Kind::Count => State::Count(0),
             Kind::Sum(_) | Kind::Avg(_) => State::Sum(Sum::default()),
             Kind::Dispersion { .. } => State::Moments(Box::default()),
-            Kind::Regression(_) => State::JointMoments(Box::default()),
             Kind::BoolAnd | Kind::BoolOr => return Self(State::Booleans([0; 2])),
             Kind::Min | Kind::Max => return Self(State::Words(None, ExtremeMultiset::default())),
             Kind::BitAnd | Kind::BitOr => return Self(State::Values(Multiset::default())),
@@ -136,7 +134,6 @@ impl Accumulator {
                 _ => self.convert_and_update(Self(State::Count(0)).into_distinct(), arguments, diff),
             },
             (State::Values(values), value) => values.update(SortedRow::pack(&[value]), diff),
-            (State::JointMoments(moments), _) => moments.update(arguments, diff),
             (State::Moments(moments), value) => moments.update(&value, diff),
             (State::Booleans(counts), value) => {
                 let count = &mut counts[usize::from(value.is_true())];
@@ -166,7 +163,6 @@ impl Accumulator {
         match (&mut self.0, &other.0) {
             (State::Sum(sum), State::Sum(added)) => sum.merge(added),
             (State::Moments(moments), State::Moments(added)) => moments.merge(added),
-            (State::JointMoments(moments), State::JointMoments(added)) => moments.merge(added),
             _ => other.replay_inputs(&mut |arguments, diff| self.update(arguments, diff)),
         }
     }
@@ -191,7 +187,7 @@ impl Accumulator {
             State::Distinct(distinct) => {
                 distinct.encodings.values().flatten().for_each(|(row, diff)| sink(&row.unpack(), *diff));
             }
-            State::Sum(_) | State::Moments(_) | State::JointMoments(_) => {}
+            State::Sum(_) | State::Moments(_) => {}
         }
     }
 
@@ -227,9 +223,6 @@ impl Accumulator {
             (State::Moments(moments), AggregateKind::Dispersion { is_float, is_sample, is_root }) => {
                 moments.compute_dispersion(is_float, is_sample, is_root, arena)?
             }
-            (State::JointMoments(moments), AggregateKind::Regression(statistic)) => {
-                statistic.compute_result(moments)?
-            }
             (State::Booleans([0, 0]), _) => Datum::Null,
             (State::Booleans([false_count, _]), AggregateKind::BoolAnd) => Datum::Bool(*false_count == 0),
             (State::Booleans([_, true_count]), _) => Datum::Bool(*true_count > 0),
@@ -240,7 +233,7 @@ impl Accumulator {
             }
             (State::Values(rows) | State::Arguments(rows), _) => finish_collection(rows, function, arena)?,
             (State::Distinct(distinct), _) => distinct.inner.finish(function, arena)?,
-            (State::Count(_) | State::Sum(_) | State::Moments(_) | State::JointMoments(_), _) => {
+            (State::Count(_) | State::Sum(_) | State::Moments(_), _) => {
                 return Err(crate::function::report_bad_arguments(function, &[]));
             }
         })

@@ -32,15 +32,6 @@ pub(super) fn finish_collection<'a>(
             match (statistic, rows.iter().next().and_then(|(row, _)| row.0.iter().nth(1))) {
                 (OrderStatistic::Mode, _) => find_mode(&values),
                 (_, Some(Datum::Float(fraction))) => find_percentile(&values, fraction, statistic)?,
-                (_, Some(Datum::Array(fractions))) if !values.is_empty() => {
-                    let percentiles = fractions.iter().map(|fraction| match fraction {
-                        Datum::Float(fraction) => find_percentile(&values, fraction, statistic),
-                        _ => Ok(Datum::Null),
-                    });
-                    let percentiles =
-                        percentiles.inspect(|_| charge_rows(values.len())).collect::<SqlResult<Vec<_>>>()?;
-                    crate::builtin::build_array(percentiles, arena)?
-                }
                 _ => Datum::Null,
             }
         }
@@ -143,11 +134,6 @@ fn find_percentile<'a>(values: &[(Datum<'a>, Diff)], fraction: f64, statistic: O
         (Datum::Float(low), Datum::Float(high)) if position.fract() != 0.0 => {
             Datum::Float(low + position.fract() * (high - low))
         }
-        (Datum::Interval(low), Datum::Interval(high)) if position.fract() != 0.0 => high
-            .checked_add(low.checked_neg()?)?
-            .scale_fields(|field| field * position.fract())?
-            .checked_add(low)?
-            .into(),
         (low, _) => low,
     })
 }

@@ -180,8 +180,7 @@ impl<T: Ord + Clone + Hash> ExtremeMultiset<T> {
     }
 
     /// Returns the entries in no particular order.
-    /// Returns the elements with their counts, in any order.
-    pub fn iter(&self) -> impl Iterator<Item = (&T, Diff)> {
+    pub(super) fn iter(&self) -> impl Iterator<Item = (&T, Diff)> {
         let (parts, middle) = match &self.0 {
             Form::Sorted(elements) => (std::slice::from_ref(elements), None),
             Form::Split(ends, middle) => (&ends.parts[..], Some(middle.iter())),

@@ -4,7 +4,6 @@ mod accumulator;
 mod collect;
 mod extremes;
 mod multiset;
-mod regression;
 mod sequence;
 mod sum;
 mod word;
@@ -16,7 +15,6 @@ use tidemark_repr::{ScalarType, SqlResult, TimeZone};
 
 pub use accumulator::Accumulator;
 pub use extremes::ExtremeMultiset;
-pub use regression::RegressionStatistic;
 pub use sequence::{FloatColumn, FloatSequence, FloatStatistic};
 
 use crate::Resolution;
@@ -73,8 +71,6 @@ pub enum AggregateKind {
     },
     /// A float aggregate with `ORDER BY`, or over an ordered window.
     Sequential(FloatStatistic),
-    /// An aggregate of the pairs of floats without a NULL.
-    Regression(RegressionStatistic),
 }
 
 impl AggregateKind {
@@ -100,7 +96,7 @@ impl AggregateKind {
 /// What an [`AggregateKind::OrderedSet`] selects from its sorted values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum OrderStatistic {
-    /// `percentile_cont`, which interpolates between two floats or intervals.
+    /// `percentile_cont`, which interpolates between two floats.
     ContinuousPercentile,
     /// `percentile_disc`.
     DiscretePercentile,
@@ -152,12 +148,8 @@ const DECLARATIONS: &[(&str, &[&str])] = &[
     ("min max", &["(anyelement) -> anyelement"]),
     ("bool_and bool_or every", &["(bool) -> bool"]),
     ("bit_and bit_or", &["(int2) -> int2", "(int4) -> int4", "(int8) -> int8"]),
-    ("percentile_cont", &["(float8, float8) -> float8", "(interval, float8) -> interval"]),
-    ("percentile_cont", &["(float8, float8[]) -> float8[]", "(interval, float8[]) -> interval[]"]),
-    ("percentile_disc", &["(anyelement, float8) -> anyelement", "(anyelement, float8[]) -> anyarray"]),
-    ("corr covar_pop covar_samp regr_slope regr_intercept regr_r2", &["(float8, float8) -> float8"]),
-    ("regr_avgx regr_avgy regr_sxx regr_syy regr_sxy", &["(float8, float8) -> float8"]),
-    ("regr_count", &["(float8, float8) -> int8"]),
+    ("percentile_cont", &["(float8, float8) -> float8"]),
+    ("percentile_disc", &["(anyelement, float8) -> anyelement"]),
     ("mode", &["(anyelement) -> anyelement"]),
     ("string_agg", &["(text, text) -> text"]),
     ("array_agg", &["(anyelement) -> anyarray"]),
@@ -191,12 +183,6 @@ pub fn resolve_aggregate(
     zone: TimeZone,
 ) -> SqlResult<Resolution<AggregateFunction>> {
     let overloads = OVERLOADS.iter().filter(|overload| overload.0 == name);
-    // An untyped fraction is one number.
-    let mut arguments = arguments.to_vec();
-    if let ("percentile_cont" | "percentile_disc", [_, fraction @ ScalarType::Unknown]) = (name, &mut arguments[..]) {
-        *fraction = ScalarType::Float8;
-    }
-    let arguments = &arguments[..];
     let (_, (), instance) = select_overload(overloads.map(|overload| (&overload.1, ())), arguments, false)
         .map_err(|mismatch| report_function_mismatch(name, arguments, mismatch))?;
     let mut result_type = instance.result_types[0];
@@ -224,7 +210,6 @@ pub fn resolve_aggregate(
         "jsonb_agg" | "json_agg" => collect_json(None, arguments[0]),
         "json_agg_rows" => collect_json(None, ScalarType::Record),
         "jsonb_object_agg" | "json_object_agg" => collect_json(Some(arguments[0]), arguments[1]),
-        _ if let Some(statistic) = RegressionStatistic::from_name(name) => AggregateKind::Regression(statistic),
         _ => AggregateKind::Dispersion {
             is_float: result_type == ScalarType::Float8,
             is_sample: !name.ends_with("_pop"),

@@ -30,11 +30,6 @@ pub(super) const TABLE: &[Definition] = &[
         let index = call.get_datum(0).as_array().into_iter().flatten().position(|element| element == call.get_datum(1));
         Ok(index.map(|index| index as i64 + get_lower_bound(call)).into())
     }),
-    define_nullable("array_positions(anyarray, anyelement) -> int4[]", |call| {
-        let Some(array) = call.get_datum(0).as_array() else { return Ok(Datum::Null) };
-        let matches = array.iter().zip(get_lower_bound(call)..).filter(|(element, _)| *element == call.get_datum(1));
-        build_array(matches.map(|(_, subscript)| Datum::Int(subscript)), call.arena)
-    }),
     define_nullable("array_remove(anyarray, anyelement) -> anyarray", |call| replace_elements(call, None)),
     define_nullable("array_replace(anyarray, anyelement, anyelement) -> anyarray", |call| {
         replace_elements(call, Some(call.get_datum(2)))

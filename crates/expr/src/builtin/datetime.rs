@@ -8,7 +8,7 @@ use tidemark_repr::datetime::{
 use tidemark_repr::{Datum, Interval, SqlError, SqlResult, SqlState, TimeZone, report_division_by_zero};
 
 use super::extract::{Field, parse_field, report_unknown_unit, report_unsupported_unit};
-use super::{Call, Definition, define, define_nullable, report_invalid_parameter};
+use super::{Call, Definition, define, report_invalid_parameter};
 
 pub(super) const TABLE: &[Definition] = &[
     define("+(date, int4) -> date", |call| add_days(call.get_date(0)?, call.get_int(1)?)),
@@ -109,21 +109,7 @@ pub(super) const TABLE: &[Definition] = &[
             }
         }))
     }),
-    define_nullable("overlaps(timestamptz, timestamptz, timestamptz, timestamptz) -> bool", test_overlap),
-    define_nullable("overlaps(timestamp, timestamp, timestamp, timestamp) -> bool", test_overlap),
-    define_nullable("overlaps(time, time, time, time) -> bool", test_overlap),
 ];
-
-/// A period includes its start, and not its end. A NULL counts as an unknown end.
-fn test_overlap<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
-    let mut periods = [0, 2].map(|index| [call.get_datum(index), call.get_datum(index + 1)]);
-    periods.iter_mut().for_each(|period| period.sort_by_key(|time| (time.is_null(), *time)));
-    periods.sort_by_key(|[start, _]| *start);
-    let [[first_start, first_end], [second_start, second_end]] = periods;
-    let is_inside = first_start < second_start && second_start < first_end;
-    let is_known = !first_end.is_null() && !second_start.is_null() && (is_inside || !second_end.is_null());
-    Ok(is_known.then_some(is_inside || first_start == second_start).into())
-}
 
 const DAY: i128 = DAY_US as i128;
 

@@ -108,7 +108,7 @@ fn round_numeric<'a>(call: &Call<'a, '_>, rounding: Rounding) -> SqlResult<Datum
 }
 
 /// Applies `operation`, and refuses an argument outside its domain.
-pub(super) fn map_float<'a>(call: &Call<'a, '_>, operation: fn(f64) -> f64) -> SqlResult<Datum<'a>> {
+fn map_float<'a>(call: &Call<'a, '_>, operation: fn(f64) -> f64) -> SqlResult<Datum<'a>> {
     let value = call.get_float(0)?;
     match operation(value) {
         result if result.is_nan() && !value.is_nan() => {

@@ -6,7 +6,6 @@
 pub(crate) mod arithmetic;
 pub(crate) mod array;
 pub(crate) mod datetime;
-mod degrees;
 mod extract;
 mod formatting;
 mod identifier;
@@ -45,7 +44,6 @@ fn list_definitions() -> impl Iterator<Item = &'static Definition> {
     const TABLES: &[&[Definition]] = &[
         array::TABLE,
         datetime::TABLE,
-        degrees::TABLE,
         extract::TABLE,
         formatting::TABLE,
         identifier::TABLE,

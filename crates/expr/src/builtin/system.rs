@@ -38,14 +38,6 @@ pub(super) const TABLE: &[Definition] = &[
     define("pg_size_pretty(int8) -> text", |call| call.store_text(&format_size(call.get_int(0)?))),
     define_nullable("num_nulls(any...) -> int4", |call| Ok(count_arguments(call, true))),
     define_nullable("num_nonnulls(any...) -> int4", |call| Ok(count_arguments(call, false))),
-    // The binder's form of `pg_input_is_valid`, with a type and its modifier.
-    define("is_valid_input(text, oid, int4) -> bool", |call| {
-        let Some(target) = ScalarType::resolve_oid(call.get_int(1)? as u32)? else { return Ok(Datum::Null) };
-        match parse_text(call.get_text(0)?, target.with_modifier(call.get_int(2)? as i32), call.zone, call.arena) {
-            Err(error) if matches!(&error.state.0[..2], b"53" | b"57" | b"XX") => Err(error),
-            result => Ok(result.is_ok().into()),
-        }
-    }),
     // The binder applies this to some fields of a row constructor.
     define("annotate_record_field(any) -> record", |call| {
         Ok(record::annotate_field(call.get_datum(0), call.get_type(0), call.arena))

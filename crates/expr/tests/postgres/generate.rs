@@ -41,7 +41,7 @@ const VOLATILE_FUNCTIONS: &str = "random gen_random_uuid clock_timestamp";
 /// Functions that read the catalog, which the reference server does not share.
 const CATALOG_FUNCTIONS: &str = "obj_description shobj_description col_description pg_get_serial_sequence";
 /// Functions that only the binder calls.
-const INTERNAL_FUNCTIONS: &str = "json_build_row parse_object_name annotate_record_field require_ascii is_valid_input";
+const INTERNAL_FUNCTIONS: &str = "json_build_row parse_object_name annotate_record_field require_ascii";
 
 const AGGREGATES: &str = "count sum avg min max variance var_samp var_pop stddev stddev_samp stddev_pop bool_and \
     bool_or every bit_and bit_or mode percentile_cont percentile_disc string_agg array_agg json_agg jsonb_agg \

@@ -31,7 +31,7 @@ pub fn explain_number_difference(case: &Case, actual: &Answer, expected: &str) -
         {
             "another of several faults in the input is reported"
         }
-        ("min" | "max", None, Some("42883")) | ("trunc" | "pg_size_pretty" | "overlaps", _, Some("42725")) => {
+        ("min" | "max", None, Some("42883")) | ("trunc" | "pg_size_pretty", _, Some("42725")) => {
             "PostgreSQL has no unique overload"
         }
         ("to_date" | "to_timestamp", None, Some("22007")) | ("to_date" | "to_timestamp", Some("22007"), None)
@@ -112,8 +112,7 @@ fn explain_float_difference(case: &Case, actual: &str, expected: &str) -> Option
     if case.kind != Kind::Aggregate {
         // The GNU C library states an error of up to 4 units in the last digit for `cbrt`.
         let is_near = (actual - expected).abs() <= 4.0 * epsilon * expected.abs();
-        let names = "cbrt ||/ exp ln log log10 pow power ^ sin cos tan cot asin acos atan atan2 sinh cosh tanh \
-            sind cosd tand cotd asind acosd atand atan2d";
+        let names = "cbrt ||/ exp ln log log10 pow power ^ sin cos tan cot asin acos atan atan2 sinh cosh tanh";
         return (is_near && names.split(' ').any(|name| name == case.name))
             .then_some("the C library rounds differently");
     }

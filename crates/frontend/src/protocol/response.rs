@@ -81,7 +81,6 @@ pub enum AuthenticationStep {
 #[derive(Debug, Default)]
 pub struct Output {
     bytes: Vec<u8>,
-    completed_row_count: u64,
 }
 
 impl Output {
@@ -195,17 +194,11 @@ impl Output {
 
     /// Appends `CommandComplete` with a row count after the `tag`.
     pub fn write_counted_completion(&mut self, tag: &str, row_count: u64) {
-        self.completed_row_count = row_count;
         self.write_message(b'C', |body| {
             body.put_slice(tag.as_bytes());
             body.push(b' ');
             put_string(body, itoa::Buffer::new().format(row_count));
         });
-    }
-
-    /// Returns and clears the row count of the last `CommandComplete` that had one.
-    pub fn take_row_count(&mut self) -> u64 {
-        std::mem::take(&mut self.completed_row_count)
     }
 
     /// Appends `CommandComplete`, with `row_count` if `tag` has one.

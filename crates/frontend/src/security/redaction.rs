@@ -37,7 +37,7 @@ pub fn redact_error(error: SqlError, catalog: &Catalog, user: &RoleIdentity, rea
 }
 
 /// Returns whether an error with `state` can come from evaluating an expression on a stored row.
-pub fn can_quote_inputs(state: SqlState) -> bool {
+fn can_quote_inputs(state: SqlState) -> bool {
     // These classes concern the connection, a row that the statement itself writes, the transaction, resources,
     // the deployment, interruptions and the snapshot.
     const INPUT_FREE_CLASSES: [&[u8]; 8] = [b"08", b"23", b"25", b"40", b"53", b"55", b"57", b"72"];

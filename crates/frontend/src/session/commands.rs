@@ -47,8 +47,7 @@ impl Session {
             }
             SessionCommand::Show(name) => return self.show_settings(Some(name), compiled).map(Some),
             SessionCommand::ShowAll => return self.show_settings(None, compiled).map(Some),
-            SessionCommand::DiscardAll => self.discard_all().await.map(|()| "DISCARD ALL")?,
-            SessionCommand::DiscardTemporary => self.discard_temporary_relations().await.map(|()| "DISCARD TEMP")?,
+            SessionCommand::DiscardAll => self.discard_all().map(|()| "DISCARD ALL")?,
             SessionCommand::Fetch { name, count, timeout_ms, is_move } => {
                 let row_count = count.map_or(usize::MAX, |count| count as usize);
                 let source = Box::pin(self.fetch_rows(name, row_count, timeout_ms.map(Duration::from_millis))).await?;
@@ -116,7 +115,7 @@ impl Session {
         Ok(RowSource::new(compiled.columns.clone(), rows, CommandTag::Plain("SHOW")))
     }
 
-    async fn discard_all(&mut self) -> SqlResult<()> {
+    fn discard_all(&mut self) -> SqlResult<()> {
         if self.transaction.block != Block::Implicit {
             return Err(SqlError::new(
                 SqlState::ACTIVE_SQL_TRANSACTION,
@@ -127,6 +126,6 @@ impl Session {
         self.settings.set_role(None, false)?;
         self.statements.remove_named();
         self.portals.clear();
-        self.discard_temporary_relations().await
+        Ok(())
     }
 }

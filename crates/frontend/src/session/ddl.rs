@@ -64,7 +64,12 @@ impl Session {
         let ddl = self.transaction.pending_ddl.clone().unwrap_or_else(|| PendingDdl::new(snapshot.catalog.clone()));
         let ddl = self
             .connection
-            .wait_for(ddl.append_statement(source.clone(), plan, is_last && plan.steps.is_empty(), &self.frontend))
+            .wait_for(ddl.append_statement(
+                source.clone(),
+                plan,
+                is_last && plan.steps.is_empty(),
+                &self.frontend.node.control,
+            ))
             .await?
             .inspect_err(|error| {
                 self.record_failed_statement(&source.parsed, &snapshot.catalog, &source.context, &[], error)
@@ -76,11 +81,9 @@ impl Session {
         let compiled = self.append_ddl(prepared, is_last).await?;
         let plan = get_ddl_plan(&compiled.action)?;
         let mut row_count = None;
-        let initial_catalog = self.ensure_snapshot().await?.catalog;
         for step in &plan.steps {
             row_count = Box::pin(self.run_ddl_step(step)).await?.filter(|_| plan.tag == "CREATE TABLE AS");
         }
-        self.transaction.pending_ddl.iter_mut().for_each(|ddl| ddl.track_rewritten_tables(&initial_catalog));
         if is_last {
             self.commit_changes().await?;
         }
@@ -98,10 +101,9 @@ impl Session {
     async fn run_ddl_step(&mut self, step: &DdlStep) -> SqlResult<Option<u64>> {
         let StatementSnapshot { timestamp, catalog } = self.ensure_snapshot().await?;
         match step {
-            DdlStep::Ddl(text) => self.append_ddl_text(text).await?,
-            DdlStep::DropOnCommit(name) => {
-                let table = catalog.find_item(&name.schema, &name.item).map(|table| table.id);
-                self.transaction.pending_ddl.iter_mut().for_each(|ddl| ddl.transaction_tables.extend(table));
+            DdlStep::Ddl(text) => {
+                let prepared = self.prepare_step(text).await?;
+                self.append_ddl(&prepared, false).await?;
             }
             DdlStep::DropAfterCommit(table) => {
                 self.transaction.pending_ddl.iter_mut().for_each(|ddl| ddl.obsolete_tables.push(*table))
@@ -132,12 +134,6 @@ impl Session {
             }
         }
         Ok(None)
-    }
-
-    /// Adds the DDL statement `text`, which has no steps, to the transaction.
-    pub(super) async fn append_ddl_text(&mut self, text: &str) -> SqlResult<()> {
-        let prepared = self.prepare_step(text).await?;
-        self.append_ddl(&prepared, false).await.map(drop)
     }
 
     async fn prepare_step(&mut self, text: &str) -> SqlResult<Arc<Prepared>> {
@@ -228,7 +224,7 @@ impl Session {
             if catalog.get_version() == ddl.base_version || Instant::now() >= retry_deadline {
                 return Err(refusal);
             }
-            ddl = self.connection.wait_for(ddl.repeat_statements(catalog, &self.frontend)).await??;
+            ddl = self.connection.wait_for(ddl.repeat_statements(catalog, &self.frontend.node.control)).await??;
         }
     }
 

@@ -8,7 +8,8 @@ use tidemark_repr::{Row, RowPacker, ScalarType, SqlError, SqlResult, SqlState};
 use super::Session;
 use super::portal::{Portal, PortalState, RowSource};
 use super::prepare::Prepared;
-use crate::protocol::{Formats, Signal};
+use super::query::build_text_rows;
+use crate::protocol::{CommandTag, Formats, Signal};
 use crate::statement::{Action, Compiled};
 use crate::threads::move_task;
 use tidemark_sql::plan::SessionCommand;
@@ -75,7 +76,6 @@ impl Session {
             self.start_bound_queries().await?;
         }
         self.mark_active(compiled);
-        let (start, initial_context) = (tokio::time::Instant::now(), self.settings.bind_context.clone());
         let source = match (std::mem::replace(&mut portal.state, PortalState::Finished(None)), command) {
             (PortalState::Unstarted, Some(command)) => self.execute_command(command, compiled).await?,
             (PortalState::Unstarted, None) => {
@@ -101,7 +101,6 @@ impl Session {
             portal.state =
                 if is_finished { PortalState::Finished(Some(source.tag)) } else { PortalState::Running(source) };
         }
-        self.record_statement(&portal.prepared.compiled, Some(&initial_context.user), start.elapsed());
         Ok(())
     }
 
@@ -147,11 +146,7 @@ impl Session {
                 let source = self.open_rows(prepared, parameters).await?;
                 self.copy_rows(source, options).await?;
             }
-            Action::Explain(_)
-            | Action::ExplainQuery(_)
-            | Action::ExplainTimestamp(_)
-            | Action::AnalyzeQuery(_)
-            | Action::AnalyzeView(_) => {
+            Action::Explain(_) | Action::ExplainTimestamp(_) => {
                 return self.execute_explain(prepared, parameters).await.map(Some);
             }
             Action::Ddl(_) => self.execute_ddl(prepared, position).await?,
@@ -225,5 +220,16 @@ impl Session {
         self.portals.insert_portal(name, cursor)?;
         self.connection.output.write_completion("DECLARE CURSOR");
         Ok(())
+    }
+
+    async fn execute_explain(&mut self, prepared: &Prepared, parameters: &Row) -> SqlResult<RowSource> {
+        let catalog = self.resolve_catalog().await?;
+        let compiled = self.resolve_plan(prepared, &catalog)?;
+        let text = match &compiled.action {
+            Action::Explain(text) => text.clone(),
+            Action::ExplainTimestamp(select) => self.explain_timestamp(select, parameters).await?,
+            _ => return Err(SqlError::internal("EXPLAIN was compiled to another statement")),
+        };
+        Ok(RowSource::new(compiled.columns.clone(), build_text_rows(text.lines()), CommandTag::Plain("EXPLAIN")))
     }
 }

@@ -12,7 +12,6 @@ mod contention;
 mod context;
 mod ddl;
 mod execute;
-mod explain;
 mod extended;
 mod failed_statements;
 mod leading_reads;
@@ -25,7 +24,6 @@ mod pending_ddl;
 mod pipeline;
 mod portal;
 mod prepare;
-mod prepared_statements;
 mod privileges;
 mod query;
 mod result_columns;
@@ -35,12 +33,9 @@ mod snapshot;
 pub(crate) mod sources;
 mod staging;
 mod streamed_results;
-mod temporary_tables;
-mod timing;
 mod transaction;
 mod unconfirmed_write;
 mod unknown_outcome;
-mod view_plans;
 mod write;
 
 use std::collections::VecDeque;
@@ -52,8 +47,7 @@ use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use self::contention::ConflictedBlock;
 use self::pipeline::PendingRead;
 use self::portal::Portals;
-use self::prepare::Prepared;
-use self::prepared_statements::PreparedStatements;
+use self::prepare::{Prepared, PreparedStatements};
 use self::snapshot::SessionTimeline;
 use self::transaction::{Block, TransactionState};
 use crate::connection::Connection;
@@ -75,7 +69,6 @@ pub struct Session {
     conflicted_block: Option<Box<ConflictedBlock>>,
     statements: PreparedStatements,
     portals: Portals,
-    temporary_schema: Option<Box<crate::temporary_schemas::SchemaLease>>,
     prefetch: tidemark_query::SessionPrefetch,
     /// The queries that have been received and not yet run.
     pending_reads: Vec<PendingRead>,
@@ -85,7 +78,6 @@ pub struct Session {
     is_skipping: bool,
     /// The start of the running statement, in microseconds since the Unix epoch.
     statement_start_us: i64,
-    waits: timing::Waits,
 }
 
 impl Session {
@@ -107,13 +99,11 @@ impl Session {
             conflicted_block: None,
             statements: PreparedStatements::default(),
             portals: Portals::default(),
-            temporary_schema: None,
             prefetch: Default::default(),
             pending_reads: Vec::new(),
             guessed_statements: VecDeque::new(),
             is_skipping: false,
             statement_start_us: 0,
-            waits: timing::Waits::default(),
         }
     }
 
@@ -256,7 +246,6 @@ impl Session {
         metrics::counter!("tidemark_sql_errors_total", "sqlstate" => error.state.to_string()).increment(1);
         self.connection.output.write_error(Severity::Error, &error);
         self.transaction.failed_statements.get_mut().record_report(&error);
-        self.waits = timing::Waits::default();
         self.fail_transaction();
         Ok(())
     }
@@ -273,7 +262,6 @@ impl Session {
     /// Records that `compiled` starts to run.
     fn mark_active(&mut self, compiled: &Compiled) {
         self.statement_start_us = crate::read_clock_us();
-        self.waits.reads.clear();
         self.transaction.start_us.get_or_insert(self.statement_start_us);
         let mut activity = self.connection.get_handle().activity.lock();
         (activity.state, activity.state_change_us) = (SessionState::Active, self.statement_start_us);

@@ -11,8 +11,6 @@ use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_sql::BindContext;
 use tidemark_sql::plan::DdlPlan;
 
-use super::view_plans::plan_defined_view;
-use crate::server::Frontend;
 use crate::settings::Values;
 use crate::statement::{Action, Parsed};
 
@@ -59,8 +57,6 @@ pub struct PendingDdl {
     pub base_version: u64,
     /// See [`DdlStep::DropAfterCommit`](tidemark_sql::plan::DdlStep::DropAfterCommit).
     pub obsolete_tables: Vec<tidemark_repr::CollectionId>,
-    /// The tables with `ON COMMIT DROP`.
-    pub transaction_tables: Vec<tidemark_repr::CollectionId>,
     statements: Vec<Arc<DdlStatement>>,
     /// Shared with the copies in savepoints, so that `ROLLBACK TO` loses no reservation.
     reserved_ids: Arc<Mutex<BTreeMap<IdKind, ReservedIds>>>,
@@ -72,17 +68,8 @@ impl PendingDdl {
             base_version: catalog.get_version(),
             catalog,
             obsolete_tables: Vec::new(),
-            transaction_tables: Vec::new(),
             statements: Vec::new(),
             reserved_ids: Arc::default(),
-        }
-    }
-
-    /// Passes `ON COMMIT DROP` to the tables that the steps of a statement have put in place of those of `initial_catalog`.
-    pub fn track_rewritten_tables(&mut self, initial_catalog: &Catalog) {
-        for id in &mut self.transaction_tables {
-            let name = initial_catalog.get_item(*id).map(|table| &table.name);
-            *id = name.and_then(|name| self.catalog.find_item(&name.schema, &name.item)).map_or(*id, |table| table.id);
         }
     }
 
@@ -114,16 +101,15 @@ impl PendingDdl {
         source: DdlSource,
         plan: &DdlPlan,
         is_last: bool,
-        frontend: &Frontend,
+        control: &ControlClient,
     ) -> SqlResult<Self> {
-        let control = &frontend.node.control;
         let mut catalog = Catalog::clone(&self.catalog);
         let restore_condition = self.statements.is_empty().then(|| catalog.build_restore_condition());
         let conditions = restore_condition.into_iter().chain(plan.conditions.iter().cloned());
         let mut operations = Vec::from_iter(conditions.map(CatalogOp::Require));
         let user = &source.context.user;
         operations.extend((user != user.get_session_user()).then(|| CatalogOp::RequireRole(user.clone())));
-        for operation in &mut tidemark_source::expand_operations(&plan.operations, &self.catalog).await? {
+        for operation in &tidemark_source::expand_operations(&plan.operations, &self.catalog).await? {
             if let CatalogOp::AlterRole { options, .. } = operation
                 && let Some((setting, Some(text))) = &options.setting
             {
@@ -132,7 +118,6 @@ impl PendingDdl {
             if catalog.is_skipped(operation) {
                 continue;
             }
-            plan_defined_view(operation, &catalog, &user.name, &frontend.source).await;
             operations.extend(catalog.list_guards(operation));
             let operation = match operation.get_id_kind().filter(|_| !is_last) {
                 Some(kind) => operation.clone().with_reserved_id(self.take_or_reserve_id(kind, control).await?),
@@ -169,12 +154,12 @@ impl PendingDdl {
     }
 
     /// Runs the statements again on the later `catalog`, where they can have another effect.
-    pub async fn repeat_statements(self, catalog: Arc<Catalog>, frontend: &Frontend) -> SqlResult<Self> {
+    pub async fn repeat_statements(self, catalog: Arc<Catalog>, control: &ControlClient) -> SqlResult<Self> {
         let mut repeated = Self::new(catalog);
         for (index, statement) in self.statements.iter().enumerate() {
             let (plan, is_last) =
                 (statement.source.compile_plan(&repeated.catalog)?, index + 1 == self.statements.len());
-            repeated = repeated.append_statement(statement.source.clone(), &plan, is_last, frontend).await?;
+            repeated = repeated.append_statement(statement.source.clone(), &plan, is_last, control).await?;
         }
         Ok(repeated)
     }

@@ -117,10 +117,10 @@ impl Session {
         let mut sent_count = 0;
         let result = Box::pin(self.run_reads(&mut reads, is_final, &mut sent_count)).await;
         if let Some(failed_read) = reads.get_mut(sent_count) {
-            self.statements.restore_statement("", failed_read.unnamed_statement.take());
+            self.statements.restore_statement(String::new(), failed_read.unnamed_statement.take());
         }
         for (name, prepared) in reads.drain(sent_count..).flat_map(|read| read.changed_statements).rev() {
-            self.statements.restore_statement(&name, prepared);
+            self.statements.restore_statement(name, prepared);
         }
         reads.clear();
         self.pending_reads = reads;
@@ -136,7 +136,6 @@ impl Session {
             let end = *sent_count + batch_size;
             let is_final = is_final && end == reads.len();
             self.connection.restart_timeout(self.settings.statement_timeout);
-            let start = Instant::now();
             let Some(mut batch) = self.run_batch(&mut reads[*sent_count..end], is_final).await? else {
                 if let Some(snapshot) = &mut self.transaction.snapshot {
                     // The range holds to which the batch may have narrowed this hold are no longer renewed.
@@ -145,23 +144,10 @@ impl Session {
                 batch_size = 1;
                 continue;
             };
-            let (batch_duration, is_streamed) = (start.elapsed(), batch.streamed.is_some());
-            self.frontend.read_seconds.record(batch_duration);
             for result in batch.results {
                 let read = &reads[*sent_count];
-                let rows = match result {
-                    Ok(rows) => rows,
-                    Err(error) => {
-                        let timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
-                        return Err(self.explain_error(error, read.get_plan(), &batch.catalog, timestamp).await);
-                    }
-                };
+                let rows = result.map_err(|error| self.redact_error(error, read.get_plan(), &batch.catalog))?;
                 self.send_result(read, rows, batch.streamed.take()).await?;
-                self.record_statement(
-                    read.get_plan(),
-                    None,
-                    if is_streamed { start.elapsed() } else { batch_duration },
-                );
                 *sent_count += 1;
                 let end = reads.get(*sent_count).map_or(later_output.len(), |next| next.output_offset - base_offset);
                 self.connection.output.write_encoded(&later_output[read.output_offset - base_offset..end]);
@@ -174,6 +160,7 @@ impl Session {
 
     /// Runs `reads` concurrently. Returns `None` if they are several, and have exceeded a limit that each has for itself.
     async fn run_batch(&mut self, reads: &mut [PendingRead], is_final: bool) -> SqlResult<Option<BatchResults>> {
+        let start = Instant::now();
         self.mark_active(&reads[0].prepared.compiled);
         let scope = if is_final { ReadScope::FinalStatements } else { ReadScope::Transaction };
         self.send_prefetch(reads.iter().map(PendingRead::as_request), is_final);
@@ -215,6 +202,7 @@ impl Session {
                 break (results, failure, snapshot);
             }
         };
+        self.frontend.read_seconds.record(start.elapsed());
         let is_shared = reads.len() > 1;
         if is_shared && let Some(Err(error)) = results.last() {
             let query = &reads[results.len() - 1].get_plan().as_select()?.query;

@@ -17,6 +17,8 @@ use crate::statement_cache::Script;
 use crate::template::{Literals, ParameterHints, Template, is_cacheable_query};
 use crate::threads::move_task;
 
+/// The largest number of prepared statements of a session.
+const MAX_STATEMENT_COUNT: usize = 10_000;
 /// A new string of this size, such as a single lookup, compiles without a noticeable delay to the other sessions of its thread.
 const MAX_SESSION_THREAD_SQL_BYTES: usize = 128;
 /// The errors of a query that later DDL can remove.
@@ -88,6 +90,57 @@ impl Prepared {
     }
 }
 
+/// The prepared statements of a session. The unnamed statement has the empty name.
+#[derive(Default)]
+pub struct PreparedStatements(tidemark_repr::hash::HashMap<String, Arc<Prepared>>);
+
+impl PreparedStatements {
+    /// Returns the statement `name`.
+    pub fn get_statement(&self, name: &str) -> SqlResult<&Arc<Prepared>> {
+        self.0.get(name).ok_or_else(|| {
+            SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, format!("prepared statement \"{name}\" does not exist"))
+        })
+    }
+
+    /// Adds a statement. Only the unnamed one can be replaced.
+    pub fn insert_statement(&mut self, name: &str, prepared: Arc<Prepared>) -> SqlResult<()> {
+        if !name.is_empty() && self.0.contains_key(name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+        }
+        if !name.is_empty() && self.0.len() >= MAX_STATEMENT_COUNT {
+            return Err(build_limit_error(
+                "the number of prepared statements",
+                "the limit per session",
+                MAX_STATEMENT_COUNT,
+            ));
+        }
+        self.0.insert(name.to_owned(), prepared);
+        Ok(())
+    }
+
+    /// Removes the statement `name` if it exists.
+    pub fn remove_statement(&mut self, name: &str) {
+        self.0.remove(name);
+    }
+
+    /// Returns the statement `name`, if it exists.
+    pub fn find_statement(&self, name: &str) -> Option<Arc<Prepared>> {
+        self.0.get(name).cloned()
+    }
+
+    /// Undoes the changes to the statement `name` since [`Self::find_statement`] returned `prepared`.
+    pub fn restore_statement(&mut self, name: String, prepared: Option<Arc<Prepared>>) {
+        self.remove_statement(&name);
+        self.0.extend(prepared.map(|prepared| (name, prepared)));
+    }
+
+    /// Removes all named statements.
+    pub fn remove_named(&mut self) {
+        self.0.retain(|name, _| name.is_empty());
+    }
+}
+
 impl Frontend {
     /// Returns the statements of `text`. If they are new and long, the calling task first leaves its session thread.
     pub(super) async fn load_script(&self, text: &str) -> SqlResult<Script> {
@@ -140,9 +193,6 @@ impl Session {
         parsed: &Arc<Parsed>,
         parameter_hints: &[Option<ScalarType>],
     ) -> SqlResult<Arc<Prepared>> {
-        if parsed.creates_temporary_relation() {
-            self.enable_temporary_schema();
-        }
         let mut has_waited = false;
         loop {
             let result = self.prepare_for_current_catalog(parsed, parameter_hints).await;

@@ -11,8 +11,8 @@ use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Session;
 use super::prepare::Prepared;
+use crate::security::redaction::redact_error;
 use crate::statement::{Action, Compiled};
-use crate::view_failures::explain_error;
 
 impl Session {
     /// Returns whether a privilege can have been revoked since the transaction took its snapshot.
@@ -88,14 +88,8 @@ impl Session {
         Ok(())
     }
 
-    /// Returns an `error` of executing `compiled` at `timestamp`, where it is valid for `catalog`, as the user may see it.
-    pub(super) fn explain_error<'a>(
-        &'a self,
-        error: SqlError,
-        compiled: &'a Compiled,
-        catalog: &'a Catalog,
-        timestamp: tidemark_repr::Timestamp,
-    ) -> futures::future::BoxFuture<'a, SqlError> {
-        Box::pin(explain_error(&self.frontend, error, (compiled, catalog, timestamp), &self.settings.bind_context.user))
+    /// Returns an `error` of executing `compiled`, which is valid for `catalog`, as the user may see it.
+    pub(super) fn redact_error(&self, error: SqlError, compiled: &Compiled, catalog: &Catalog) -> SqlError {
+        redact_error(error, catalog, &self.settings.bind_context.user, &compiled.read_set)
     }
 }

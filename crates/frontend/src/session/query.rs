@@ -5,7 +5,7 @@ use std::pin::pin;
 
 use tidemark_catalog::Catalog;
 use tidemark_expr::{Context, ContextValue, ScalarExpr};
-use tidemark_protocol::sessions::{PeerRequest, Signal, SignalAuthority};
+use tidemark_protocol::sessions::{Signal, SignalAuthority};
 use tidemark_query::{PreparedQuery, StatementContext, Transaction, WaitReport};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Datum, Row, RowRef, SqlError, SqlResult, SqlState};
@@ -78,7 +78,7 @@ impl Session {
         let unrecorded_work = Transaction::new(true);
         let work =
             self.transaction.work.as_deref().filter(|_| scope != ReadScope::Historical).unwrap_or(&unrecorded_work);
-        let (values, report) = (borrow_context!(self, snapshot.timestamp), WaitReport::new(self.waits.is_analyzing));
+        let (values, report) = (borrow_context!(self, snapshot.timestamp), WaitReport::default());
         let queries: smallvec::SmallVec<[_; 1]> = requests
             .map(|request| {
                 let query = &request.compiled.as_select()?.query;
@@ -122,7 +122,6 @@ impl Session {
         let outcome = self.connection.wait_for(pin!(execution)).await;
         let results = outcome
             .unwrap_or_else(|error| leading.results.into_iter().chain([Err(add_wait_cause(error, &report))]).collect());
-        self.waits.reads.extend(report.take_measurements());
         let row_count: usize = results.iter().flatten().map(Vec::len).sum();
         if row_count * TYPICAL_ROW_BYTES > MAX_SESSION_THREAD_WORK_BYTES {
             move_task(&self.frontend.background).await;
@@ -187,10 +186,7 @@ impl Session {
         if result.as_ref().is_err_and(|error| self.needs_stream(error, compiled, scope)) {
             return Box::pin(self.open_stream(request, &snapshot, &system_rows, scope)).await;
         }
-        let mut rows = match result {
-            Ok(rows) => rows,
-            Err(error) => return Err(self.explain_error(error, compiled, &snapshot.catalog, snapshot.timestamp).await),
-        };
+        let mut rows = result.map_err(|error| self.redact_error(error, compiled, &snapshot.catalog))?;
         for row in rows.iter_mut().take_while(|_| !select.effects.is_empty()) {
             for (column, effect) in &select.effects {
                 *row = self.apply_effect(effect, row, *column).await?;
@@ -351,20 +347,6 @@ impl Session {
                 };
                 let mut datums = row.unpack();
                 datums[column] = value.get_datum(0);
-                return Ok(Row::pack(datums));
-            }
-            (Effect::ResetStatements, _) => {
-                let (user, metadata) = (&self.settings.bind_context.user, self.frontend.node.control.get_metadata());
-                if !metadata.catalog.contains_role(user) || !metadata.catalog.is_superuser(&user.name) {
-                    return Err(SqlError::new(
-                        SqlState::INSUFFICIENT_PRIVILEGE,
-                        "must be superuser to reset pg_stat_statements",
-                    ));
-                }
-                self.connection
-                    .wait_for(self.frontend.sessions.request_statements(PeerRequest::ResetStatements))
-                    .await?;
-                datums[column] = Datum::Text("");
                 return Ok(Row::pack(datums));
             }
             (Effect::CancelBackend, _) => Signal::Cancel,

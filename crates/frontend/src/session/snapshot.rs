@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
 use tidemark_client::ReadSnapshot;
-use tidemark_repr::{CollectionId, Row, SqlError, SqlResult, SqlState, Timestamp, planted};
+use tidemark_repr::{CollectionId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_timeline::{
     InputFrontier, Isolation, PublishedTimestamp, Selection, SelectionError, SelectionRequest, SessionFloor,
     select_timestamp,
@@ -153,9 +153,7 @@ impl Session {
         let receive_count = self.connection.get_receive_count();
         let reads = &self.frontend.reads;
         let oracle = if self.prefetch.is_fully_cached() { &self.thread.oracle } else { reads.get_oracle() };
-        let start = tokio::time::Instant::now();
         let answer = self.connection.wait_for(reads.acquire_read_snapshot_from(oracle)).await;
-        self.waits.oracle_time += start.elapsed();
         let answer = answer
             .map_err(|error| error.with_detail("The statement was waiting for a majority of the coordinators."))?;
         self.timeline.oracle_answer = Some((receive_count, answer.clone()));
@@ -324,7 +322,8 @@ impl Session {
 
     fn apply_cached_uppers(&self, input: &mut InputFrontier, snapshot: &ReadSnapshot) {
         let collection = input.collection;
-        let partitions = snapshot.catalog.get_item(collection).into_iter().flat_map(|item| item.list_partitions());
+        let partition_count = snapshot.catalog.get_item(collection).map_or(0, |item| item.get_partition_count());
+        let partitions = (0..partition_count).map(|index| PartitionId::new(collection, index));
         let uppers = partitions.filter_map(|partition| self.frontend.cache.get_upper(partition));
         input.apply_cached_uppers(uppers, snapshot.timestamp);
     }

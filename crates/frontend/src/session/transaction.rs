@@ -188,9 +188,6 @@ impl Session {
     /// Commits the changes so far and releases the snapshot. Settings and portals stay.
     pub(super) async fn commit_changes(&mut self) -> SqlResult<()> {
         move_task(&self.frontend.foreground).await;
-        if self.transaction.pending_ddl.as_ref().is_some_and(|ddl| !ddl.transaction_tables.is_empty()) {
-            Box::pin(self.drop_transaction_tables()).await?;
-        }
         let transaction = &mut self.transaction;
         let is_repeatable = transaction.block == Block::Implicit && !transaction.has_read && !transaction.has_written;
         (transaction.has_read, transaction.has_written) = (false, false);

@@ -269,8 +269,7 @@ impl Session {
             _ => return Err(SqlError::internal("a write was compiled to another statement")),
         };
         let result = outcome.map_err(|error| add_wait_cause(error, &report))?;
-        let Err(error) = result else { return result };
-        Err(self.explain_error(error, &compiled, &snapshot.catalog, snapshot.timestamp).await)
+        result.map_err(|error| self.redact_error(error, &compiled, &snapshot.catalog))
     }
 }
 

@@ -91,7 +91,6 @@ pub const DEFINITIONS: &[Definition] = {
         Definition::new("jit", "off", Free, "Accepted for drivers. It has no effect."),
         Definition::new("last_commit_timestamp", "0", ReadOnly, "The timestamp of the latest write of the session, or 0."),
         Definition::new("lock_timeout", "0", Free, "Accepted for drivers. No statement takes a lock."),
-        Definition::new("log_min_duration_statement", "-1", Typed(apply_log_duration), "Logs each statement that takes at least this duration, such as 100ms. -1 leaves that to the frontend's flag."),
         Definition::new("max_identifier_length", "63", ReadOnly, "The identifier length that drivers may rely on."),
         Definition::new("max_index_keys", "32", ReadOnly, "The number of index columns that drivers may rely on."),
         Definition::new("min_timestamp", "", Typed(apply_min_timestamp), "The earliest timestamp of later reads, in milliseconds. It replaces the floor of a new connection."),
@@ -190,12 +189,6 @@ fn apply_timeout(timeout: &mut Option<Duration>, text: &str) -> Option<String> {
     let timeout_ms = parse_duration_ms(text)?;
     *timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms));
     Some(format_duration(timeout_ms))
-}
-
-fn apply_log_duration(values: &mut Values, text: &str) -> Option<String> {
-    let duration_ms = if text.trim() == "-1" { None } else { Some(parse_duration_ms(text)?) };
-    values.log_min_duration = duration_ms.map(Duration::from_millis);
-    Some(duration_ms.map_or_else(|| "-1".to_owned(), format_duration))
 }
 
 fn apply_min_timestamp(values: &mut Values, text: &str) -> Option<String> {

@@ -35,8 +35,6 @@ pub struct Values {
     pub statement_timeout: Option<Duration>,
     /// `idle_in_transaction_session_timeout`.
     pub idle_in_transaction_timeout: Option<Duration>,
-    /// `log_min_duration_statement`.
-    pub log_min_duration: Option<Duration>,
     /// `tcp_user_timeout`.
     pub tcp_user_timeout: Option<Duration>,
     /// `min_timestamp`.
@@ -64,7 +62,6 @@ impl Values {
             statement_timeout: None,
             idle_in_transaction_timeout: Some(Duration::from_secs(60)),
             tcp_user_timeout: Some(DEFAULT_TCP_USER_TIMEOUT),
-            log_min_duration: None,
             min_timestamp: None,
             has_real_time_recency: false,
             is_default_read_only: false,
@@ -204,12 +201,6 @@ impl Settings {
         self.restore_snapshot(SettingsSnapshot { current, committed });
     }
 
-    /// Sets the session's temporary schema. No rollback or reset undoes that.
-    pub fn set_temporary_schema(&mut self, name: String) {
-        Arc::make_mut(&mut self.initial).update_bind_context(|context| context.temporary_schema = Some(name));
-        self.replace_state(self.state.clone());
-    }
-
     /// Returns the state for a savepoint.
     pub fn take_snapshot(&self) -> SettingsSnapshot {
         self.state.clone()
@@ -238,12 +229,6 @@ impl Settings {
                 if !values.texts.contains_key(name) {
                     Arc::make_mut(values).texts.insert(name.clone(), String::new());
                 }
-            }
-        }
-        let schema = &self.initial.bind_context.temporary_schema;
-        for values in [&mut state.current, &mut state.committed] {
-            if values.bind_context.temporary_schema != *schema {
-                Arc::make_mut(values).update_bind_context(|context| context.temporary_schema.clone_from(schema));
             }
         }
         std::mem::replace(&mut self.state, state)

@@ -82,7 +82,7 @@ impl Input {
         Ok(Self {
             collection: *collection,
             mfp: (!is_unchanged).then(|| Arc::new(mfp.clone())),
-            partitions: indexes.map(|index| item.get_partition(index)).collect(),
+            partitions: indexes.map(|index| PartitionId::new(*collection, index)).collect(),
         })
     }
 

@@ -3,28 +3,21 @@
 //! The file is the format version followed by length-prefixed frames: the header, the chunks of its stages if it has any, each
 //! table's rows, and each table's since and history, in partition order. The consensus layer adds the
 //! checksum and the deployment identifier.
-//!
-//! Only small tables have their rows here. The others have a [manifest] of sorted files, to which a checkpoint adds their
-//! changes. In a file of an earlier format every table has its rows here, so the next checkpoint is the whole migration.
 
-mod manifest;
 mod stored;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::io::{BufReader, Read, Write};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use tidemark_consensus::disk::{Format, Stored, encode_value};
-use tidemark_consensus::{Attachment, Error as ConsensusError};
 use tidemark_repr::memory::{MemoryClass, MemoryPool};
 use tidemark_repr::{PartitionId, RowBatch, Timestamp, UpdateBatch};
-use tidemark_store::{Change, FileFactory, Flush, Partition, Run, Scan, Selection};
+use tidemark_store::{Change, Partition, Scan, Selection};
 use tidemark_timeline::{Compaction, HoldKind};
 
-use self::manifest::TableManifest;
 use self::stored::{HistoryHeader, StoredChanges, StoredHeader, StoredRows, TableHeader};
 use crate::protocol::{LogState, StoredChunk};
 use crate::tables::{Table, Tables};
@@ -43,57 +36,19 @@ pub struct CheckpointHeader {
 pub struct PinnedCheckpoint {
     /// The state at the pinned cut.
     pub header: CheckpointHeader,
-    tables: Vec<(PartitionId, Table, PinnedRows)>,
-}
-
-enum PinnedRows {
-    Inline(Scan),
-    /// `runs` is complete once `flush` is taken.
-    Files {
-        flush: Option<Flush>,
-        row_count: usize,
-        runs: Vec<Run>,
-    },
+    tables: Vec<(PartitionId, Table, Scan)>,
 }
 
 impl PinnedCheckpoint {
-    /// Pins the current rows of `tables`. The cost does not depend on their number. A table gets files once it has had more
-    /// than `max_inline_bytes` in memory.
-    pub fn new(header: CheckpointHeader, tables: &Tables, max_inline_bytes: usize) -> anyhow::Result<Self> {
+    /// Pins the current rows of `tables`. The cost does not depend on their number.
+    pub fn new(header: CheckpointHeader, tables: &Tables) -> anyhow::Result<Self> {
         let as_of = header.state.get_upper() - 1;
-        let pin_table = |(partition, table @ Table { store, .. }): (PartitionId, &Table)| {
-            let stats = store.get_stats();
-            let rows = if store.has_files() || (stats.row_count > 0 && stats.live_bytes > max_inline_bytes) {
-                PinnedRows::Files {
-                    flush: Some(store.start_flush(as_of)?),
-                    row_count: stats.row_count,
-                    runs: Vec::new(),
-                }
-            } else {
-                PinnedRows::Inline(store.scan(as_of, Selection::All)?)
-            };
-            anyhow::Ok((partition, table.clone(), rows))
+        let pin_table = |(partition, table): (PartitionId, &Table)| {
+            let scan = table.store.scan(as_of, Selection::All)?;
+            anyhow::Ok((partition, table.clone(), scan))
         };
         let tables = tables.iter().map(pin_table).collect::<Result<_, _>>()?;
         Ok(Self { header, tables })
-    }
-
-    /// Writes the changes of the tables that have files, with the indexes from `list_indexes`. It must precede
-    /// [`Self::write_to`]. Returns the identifiers of all files of the checkpoint.
-    pub fn flush_tables(
-        &mut self,
-        list_indexes: impl Fn(PartitionId, &Partition) -> Vec<Vec<usize>>,
-        expects_eviction: bool,
-        factory: &dyn FileFactory,
-    ) -> std::io::Result<Vec<u64>> {
-        let mut ids = Vec::new();
-        for (partition, table, rows) in &mut self.tables {
-            let PinnedRows::Files { flush, runs, .. } = rows else { continue };
-            let flush = flush.take().expect("the tables are flushed once");
-            *runs = flush.write_run(&list_indexes(*partition, &table.store), expects_eviction, factory)?;
-            ids.extend(runs.iter().flat_map(Run::list_files).map(|file| file.get_file().get_id()));
-        }
-        Ok(ids)
     }
 
     /// Writes the file. Each list in it is a run of `Some` frames that ends with a `None` frame. It omits the
@@ -106,27 +61,14 @@ impl PinnedCheckpoint {
         let CheckpointHeader { metadata_version, ref state } = self.header;
         writer.write_frame(&StoredHeader { metadata_version, state: state.into() })?;
         if state.stages.list_stages().next().is_some() {
-            StoredChunk::list_chunks(state).try_for_each(|chunk| writer.write_frame(&Some(chunk?)))?;
-            writer.write_frame(&None::<StoredChunk>)?;
+            writer.write_list(StoredChunk::list_chunks(state))?;
         }
         // All rows precede all history, because a pin slows compaction until its scan ends.
         let (mut stores, mut archive_holds) = (Vec::new(), Vec::new());
-        for (partition, Table { store, key_columns, last_write, max_column_count }, rows) in self.tables {
-            let (scan, manifest) = match rows {
-                PinnedRows::Inline(scan) => (Some(scan), None),
-                PinnedRows::Files { flush, row_count, runs } => {
-                    assert!(flush.is_none(), "{partition:?} has not been flushed");
-                    (None, Some(TableManifest::new(row_count, max_column_count, &runs)))
-                }
-            };
-            writer.write_frame(&Some(TableHeader {
-                partition: partition.into(),
-                key_columns,
-                last_write,
-                manifest,
-            }))?;
-            let chunks = scan.into_iter().flatten().filter(|rows| !rows.is_empty());
-            writer.write_list(chunks.map(|rows| StoredRows { rows: rows.into_parts() }))?;
+        for (partition, Table { store, key_columns, last_write, .. }, scan) in self.tables {
+            writer.write_frame(&Some(TableHeader { partition: partition.into(), key_columns, last_write }))?;
+            writer
+                .write_list(scan.filter(|rows| !rows.is_empty()).map(|rows| StoredRows { rows: rows.into_parts() }))?;
             stores.push((store, compaction.get_partition_since(partition)));
             // Before the leader's holds are known, any change may be under an `archive` hold.
             let default_hold = if compaction.get_index_since() == 0 { 0 } else { Timestamp::MAX };
@@ -209,11 +151,9 @@ impl<Input: Read> CheckpointReader<Input> {
         Ok(Self { header: CheckpointHeader { metadata_version, state: state.into() }, frames })
     }
 
-    /// Opens the table files among `attachments`, and loads the other rows, but none of a partition while it `is_skipped`.
-    /// It fails with 53200 if those do not fit the memory.
+    /// Loads the tables, but no row of a partition while it `is_skipped`. It fails with 53200 if they do not fit the memory.
     pub fn load_tables(
         mut self,
-        attachments: Vec<Arc<Attachment>>,
         is_skipped: impl Fn(PartitionId) -> bool,
     ) -> anyhow::Result<(CheckpointHeader, Tables)> {
         let upper = self.header.state.get_upper();
@@ -222,19 +162,11 @@ impl<Input: Read> CheckpointReader<Input> {
             chunk.restore_chunk(&mut self.header.state);
         }
         let mut tables = Tables::default();
-        let attachments = BTreeMap::from_iter(attachments.into_iter().map(|file| (file.get_id(), file)));
         while let Some(header) = self.frames.read_frame::<Option<TableHeader>>()? {
-            let TableHeader { partition, key_columns, last_write, manifest } = header;
+            let TableHeader { partition, key_columns, last_write } = header;
             let partition = PartitionId::from(partition);
             let store = Partition::new(key_columns.clone(), upper - 1);
             let mut max_column_count = 0;
-            if let Some(manifest) = manifest {
-                store.attach_runs(
-                    manifest.open_runs(&attachments).map_err(ConsensusError::Storage)?,
-                    manifest.row_count,
-                );
-                max_column_count = manifest.max_column_count;
-            }
             while let Some(StoredRows { rows }) = self.frames.read_frame()? {
                 if is_skipped(partition) {
                     continue;

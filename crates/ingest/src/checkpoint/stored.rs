@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use tidemark_consensus::disk::Stored;
 use tidemark_repr::UpdateBatch;
 
-use super::manifest::TableManifest;
 use crate::protocol::{StoredLogState, StoredPartition};
 
 #[derive(Serialize, Deserialize)]
@@ -22,9 +21,6 @@ pub struct TableHeader {
     pub partition: StoredPartition,
     pub key_columns: Vec<usize>,
     pub last_write: u64,
-    /// If it is present, no rows follow.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub manifest: Option<TableManifest>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,7 +66,7 @@ impl Stored for TableHeader {
     type Format1 = (StoredPartition, Vec<usize>, u64);
 
     fn from_format_1((partition, key_columns, last_write): Self::Format1) -> Self {
-        Self { partition, key_columns, last_write, manifest: None }
+        Self { partition, key_columns, last_write }
     }
 }
 

@@ -52,13 +52,10 @@ fn rewrite_entry(payload: &[u8]) -> Vec<u8> {
 }
 
 fn rewrite_checkpoint(bytes: &[u8]) -> Vec<u8> {
-    let (header, tables) = CheckpointReader::open(bytes).unwrap().load_tables(Vec::new(), |_| false).unwrap();
+    let (header, tables) = CheckpointReader::open(bytes).unwrap().load_tables(|_| false).unwrap();
     assert_eq!(tables.get_current_row(PARTITION, &Key::pack([Datum::Int(7)])), Some(build_row()));
     let mut output = Vec::new();
-    PinnedCheckpoint::new(header, &tables, usize::MAX)
-        .unwrap()
-        .write_to(&mut output, &Default::default(), u64::MAX)
-        .unwrap();
+    PinnedCheckpoint::new(header, &tables).unwrap().write_to(&mut output, &Default::default(), u64::MAX).unwrap();
     output
 }
 
@@ -109,10 +106,9 @@ fn a_checkpoint_without_space_keeps_the_changes_that_an_archive_lacks() {
         [(5, None, 15), (5, Some(archive_hold(15)), 15), (5, Some(archive_hold(14)), 10), (0, None, 10)]
     {
         let holds = [tidemark_timeline::Hold::new_global(HoldKind::Standing, standing_since)].into_iter().chain(hold);
-        let load_tables =
-            |bytes: &[u8]| CheckpointReader::open(bytes).unwrap().load_tables(Vec::new(), |_| false).unwrap();
+        let load_tables = |bytes: &[u8]| CheckpointReader::open(bytes).unwrap().load_tables(|_| false).unwrap();
         let ((header, tables), mut output) = (load_tables(&build_format_1_checkpoint()), Vec::new());
-        let checkpoint = PinnedCheckpoint::new(header, &tables, usize::MAX).unwrap();
+        let checkpoint = PinnedCheckpoint::new(header, &tables).unwrap();
         checkpoint.write_to(&mut output, &Compaction::new(holds.collect(), 0), 0).unwrap();
         let sinces = Vec::from_iter(load_tables(&output).1.iter().map(|(_, table)| table.store.get_since()));
         assert_eq!(sinces, [expected_since], "standing hold {standing_since}, {hold:?}");

@@ -22,7 +22,7 @@ use tidemark_protocol::memory_grant::{GrantRequest, WriteBytes};
 use tidemark_repr::memory::{MemoryClass, MemoryPool};
 use tidemark_repr::{LogId, NodeId, SqlError, SqlResult, SqlState, planted};
 use tidemark_runtime::process::read_resident_bytes;
-use tidemark_runtime::timing::{BACKGROUND_INTERVAL, MAINTENANCE_INTERVAL, STATUS_TIMEOUT, sleep_until_tick};
+use tidemark_runtime::timing::{MAINTENANCE_INTERVAL, STATUS_TIMEOUT, sleep_until_tick};
 use tidemark_runtime::{Network, RpcPool, Service, serve_requests};
 use tokio::time::Instant;
 
@@ -36,22 +36,13 @@ pub(crate) struct MemoryGrants {
     upsert_limit_bytes: Option<usize>,
     started_at: Instant,
     grantor: Mutex<Grantor>,
-    /// The cost of the largest insertion that has recently waited for a grant, and when it last did.
-    awaited_grant: Mutex<(usize, Instant)>,
     credits: Mutex<BTreeMap<NodeId, Credit>>,
 }
 
 impl MemoryGrants {
     pub fn new(control: ControlClient, upsert_limit_bytes: Option<usize>) -> Self {
         let started_at = Instant::now();
-        Self {
-            control,
-            upsert_limit_bytes,
-            started_at,
-            grantor: Mutex::default(),
-            awaited_grant: Mutex::new((0, started_at)),
-            credits: Mutex::default(),
-        }
+        Self { control, upsert_limit_bytes, started_at, grantor: Mutex::default(), credits: Mutex::default() }
     }
 
     /// Returns the memory that this worker has left for writes and for new replicas.
@@ -95,16 +86,7 @@ impl MemoryGrants {
         self.started_at.elapsed().as_millis() as u64
     }
 
-    /// Returns the memory that an insertion is waiting for, or has just been granted.
-    pub fn get_awaited_bytes(&self) -> usize {
-        let (byte_count, requested_at) = *self.awaited_grant.lock();
-        if requested_at.elapsed() < BACKGROUND_INTERVAL { byte_count } else { 0 }
-    }
-
     fn grant_bytes(&self, request: GrantRequest) -> WriteBytes {
-        if request.required.upsert_bytes >= self.get_awaited_bytes() {
-            *self.awaited_grant.lock() = (request.required.upsert_bytes, Instant::now());
-        }
         let limits = (self.credits.lock().len(), 4 * MemoryPool::get_current().get_step_bytes());
         self.grantor.lock().grant_bytes(request, self.get_free_bytes(), limits, self.get_elapsed_ms())
     }

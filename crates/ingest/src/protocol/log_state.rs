@@ -8,13 +8,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
-use tidemark_protocol::write::StageStep;
+use tidemark_protocol::write::{PartitionWrites, StageStep};
 use tidemark_repr::{LogPosition, PartitionId, Timestamp, planted};
 use tidemark_timeline::{LostCuts, TransactionId, get_cut_upper};
 
 use super::record::{Record, RecordKind, is_staging};
 use super::stages::Stages;
-use crate::loadable_writes::LoadableWrites;
 
 /// How long after its deadline the commit timestamp of a transaction is kept for retries.
 const OUTCOME_RETENTION_MS: u64 = 10_000;
@@ -39,7 +38,7 @@ pub enum Outcome {
 #[derive(Debug, Default)]
 pub struct CutEffects {
     /// The changes to each partition, in serial order.
-    pub writes: BTreeMap<PartitionId, Vec<LoadableWrites>>,
+    pub writes: BTreeMap<PartitionId, Vec<PartitionWrites>>,
     /// The transactions that the cut committed or aborted.
     pub outcomes: Vec<(TransactionId, Outcome)>,
 }
@@ -179,7 +178,6 @@ impl LogState {
 
     fn commit_record(&mut self, record: Record, effects: &mut CutEffects) -> anyhow::Result<()> {
         let Record { id, mut writes, stage, .. } = record;
-        let mut staged_writes = Vec::new();
         match stage {
             Some((stage, StageStep::Commit(chunk_count))) => {
                 ensure!(
@@ -187,7 +185,7 @@ impl LogState {
                     "the cut at {} commits {id:?} without its {chunk_count} chunks; {MISMATCH_REMEDY}",
                     self.timestamp
                 );
-                (writes, staged_writes) = (Vec::new(), self.stages.take_writes(stage));
+                writes = self.stages.take_writes(stage);
             }
             Some((stage, step)) => {
                 self.stages.renew_lease(stage, Stages::compute_lease_end(id.deadline));
@@ -203,8 +201,8 @@ impl LogState {
         }
         self.committed.insert(id, self.timestamp);
         effects.outcomes.push((id, Outcome::Committed(self.timestamp)));
-        for writes in writes.into_iter().map(LoadableWrites::Resident).chain(staged_writes) {
-            effects.writes.entry(writes.get_partition()).or_default().push(writes);
+        for writes in writes {
+            effects.writes.entry(writes.partition).or_default().push(writes);
         }
         Ok(())
     }

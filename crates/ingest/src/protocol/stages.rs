@@ -7,12 +7,10 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_protocol::write::{PartitionWrites, SpillFile, StageId, get_write_buffer_bytes};
+use tidemark_protocol::write::{PartitionWrites, StageId};
 use tidemark_repr::Timestamp;
 
-use crate::loadable_writes::LoadableWrites;
-
-/// A lease ends this long after the deadline of the last step. It is also how long the stage of a dead client takes space.
+/// A lease ends this long after the deadline of the last step. It is also how long the stage of a dead client takes memory.
 const LEASE_MS: u64 = 20_000;
 
 /// The chunks of one transaction.
@@ -21,8 +19,7 @@ pub struct Stage {
     /// The last timestamp at which it can commit.
     pub lease_end: Timestamp,
     /// The writes by the index of their chunk.
-    pub chunks: BTreeMap<u32, Vec<LoadableWrites>>,
-    file: SpillFile,
+    pub chunks: BTreeMap<u32, Vec<PartitionWrites>>,
 }
 
 /// The stages of one log.
@@ -32,8 +29,8 @@ pub struct Stages {
     byte_size: usize,
 }
 
-fn measure_writes<'a>(writes: impl IntoIterator<Item = &'a LoadableWrites>) -> usize {
-    writes.into_iter().map(LoadableWrites::get_byte_size).sum()
+fn measure_writes<'a>(writes: impl IntoIterator<Item = &'a PartitionWrites>) -> usize {
+    writes.into_iter().map(|writes| writes.changes.get_byte_size()).sum()
 }
 
 impl Stages {
@@ -58,15 +55,10 @@ impl Stages {
         stage.lease_end = stage.lease_end.max(lease_end);
     }
 
-    /// Stores a chunk, in a file once the stages exceed [`get_write_buffer_bytes`]. A repeated one replaces its earlier copy.
+    /// Stores a chunk. A repeated one replaces its earlier copy.
     pub fn insert_chunk(&mut self, id: StageId, index: u32, writes: Vec<PartitionWrites>) {
-        let (stage, is_spilled) = (self.stages.entry(id).or_default(), self.byte_size > get_write_buffer_bytes());
-        let writes = Vec::from_iter(writes.into_iter().map(|writes| match is_spilled {
-            true => LoadableWrites::spill_writes(writes, &mut stage.file),
-            false => LoadableWrites::Resident(writes),
-        }));
         self.byte_size += measure_writes(&writes);
-        let replaced = stage.chunks.insert(index, writes);
+        let replaced = self.stages.entry(id).or_default().chunks.insert(index, writes);
         self.byte_size -= measure_writes(replaced.iter().flatten());
     }
 
@@ -77,7 +69,7 @@ impl Stages {
     }
 
     /// Removes the stage `id`, and returns its writes in order.
-    pub fn take_writes(&mut self, id: StageId) -> Vec<LoadableWrites> {
+    pub fn take_writes(&mut self, id: StageId) -> Vec<PartitionWrites> {
         let writes = Vec::from_iter(self.stages.remove(&id).unwrap_or_default().chunks.into_values().flatten());
         self.byte_size -= measure_writes(&writes);
         writes

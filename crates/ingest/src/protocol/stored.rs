@@ -58,11 +58,12 @@ pub struct StoredChunk {
 
 impl StoredChunk {
     /// Lists the chunks of `state`, which [`StoredLogState`] omits.
-    pub fn list_chunks(state: &LogState) -> impl Iterator<Item = anyhow::Result<Self>> {
+    pub fn list_chunks(state: &LogState) -> impl Iterator<Item = Self> {
         state.stages.list_stages().flat_map(|(id, stage)| {
-            stage.chunks.iter().map(move |(&index, writes)| {
-                let writes = writes.iter().map(|writes| writes.clone().load_writes().map(Into::into));
-                Ok(Self { stage: id, index, writes: writes.collect::<Result<_, _>>()? })
+            stage.chunks.iter().map(move |(&index, writes)| Self {
+                stage: id,
+                index,
+                writes: writes.iter().cloned().map(Into::into).collect(),
             })
         })
     }
@@ -158,14 +159,14 @@ impl From<StoredTransactionId> for TransactionId {
 }
 
 impl From<PartitionId> for StoredPartition {
-    fn from(partition: PartitionId) -> Self {
-        Self(partition.collection.0, partition.get_stored_index())
+    fn from(PartitionId { collection, index, .. }: PartitionId) -> Self {
+        Self(collection.0, index)
     }
 }
 
 impl From<StoredPartition> for PartitionId {
     fn from(StoredPartition(collection, index): StoredPartition) -> Self {
-        Self::from_stored_index(CollectionId(collection), index)
+        Self::new(CollectionId(collection), index)
     }
 }
 

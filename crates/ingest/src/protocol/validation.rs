@@ -1,6 +1,6 @@
 //! Conflict tests between a read set and changes to its partition.
 
-use tidemark_protocol::write::{DELETE, DELETE_IF_EQUAL, MOVE, PartitionReads, PartitionWrites};
+use tidemark_protocol::write::{DELETE, MOVE, PartitionReads, PartitionWrites};
 use tidemark_repr::hash::HashSet;
 use tidemark_repr::{Key, KeyPacker, PartitionId, Row, Timestamp, UpdateBatch};
 
@@ -67,7 +67,7 @@ pub fn has_filter_conflict(filters: &FilterIndex, writes: &PartitionWrites, tabl
     let column_count = filters.read_columns.last().map_or(0, |column| column + 1);
     // So does an upsert get its kept columns.
     let reads_kept_column = writes.kept_columns.iter().any(|column| filters.read_columns.contains(column));
-    let mut new_rows = writes.changes.iter().filter(|(_, diff)| !matches!(*diff, DELETE | DELETE_IF_EQUAL));
+    let mut new_rows = writes.changes.iter().filter(|(_, diff)| *diff != DELETE);
     new_rows.any(|(row, diff)| diff == MOVE || reads_kept_column || row.count_columns() < column_count || is_match(row))
         || extract_keys(writes)
             .any(|key| tables.get_current_row(writes.partition, &key).is_some_and(|old_row| is_match(&old_row)))

@@ -1,7 +1,7 @@
 //! Decides when a replica takes a checkpoint.
 //!
-//! A checkpoint is due once the log has grown by the part of the previous one that is written anew each time, or once half of
-//! what is on disk belongs to dropped tables. Its cost is therefore proportional to what it frees.
+//! A checkpoint is due once the log has grown by the size of the previous one, or once half of what is on disk belongs
+//! to dropped tables. Its cost is therefore proportional to what it frees.
 
 /// Smaller drops never make a checkpoint due, so that temporary tables cost none.
 const MIN_DROPPED_BYTES: u64 = 1 << 20;
@@ -19,9 +19,7 @@ pub(super) struct LogGrowth {
 pub(super) struct CheckpointPolicy {
     /// See [`Config::checkpoint_bytes`](crate::Config::checkpoint_bytes).
     pub min_growth_bytes: u64,
-    /// The size of the last checkpoint without its table files.
     pub last_file_bytes: u64,
-    pub table_file_bytes: u64,
     /// Scales the threshold of growth, so that the replicas of a log do not write at the same time.
     pub threshold_factor: f64,
 }
@@ -32,21 +30,9 @@ impl CheckpointPolicy {
         growth.byte_count as f64 >= threshold_bytes || self.is_mostly_dropped(growth)
     }
 
-    /// Returns whether a checkpoint is worth the rows that it lets leave a memory pool with steps of `step_bytes`. They must
-    /// leave now if `is_urgent`, and otherwise soon.
-    pub fn frees_memory(&self, growth: LogGrowth, step_bytes: u64, is_urgent: bool) -> bool {
-        growth.byte_count > if is_urgent { self.last_file_bytes.min(step_bytes) / 16 } else { step_bytes }
-    }
-
-    /// Returns whether `deleted_bytes` of rows are worth removing from the files of a table that keeps `live_bytes`.
-    pub fn is_mostly_deleted(&self, deleted_bytes: u64, live_bytes: u64) -> bool {
-        deleted_bytes >= MIN_DROPPED_BYTES.max(live_bytes / 2)
-    }
-
     /// Returns whether dropped tables take at least half of the checkpoint and the log after it.
     pub fn is_mostly_dropped(&self, growth: LogGrowth) -> bool {
-        growth.dropped_bytes
-            >= MIN_DROPPED_BYTES.max((self.last_file_bytes + self.table_file_bytes + growth.byte_count) / 2)
+        growth.dropped_bytes >= MIN_DROPPED_BYTES.max((self.last_file_bytes + growth.byte_count) / 2)
     }
 }
 
@@ -56,12 +42,7 @@ mod tests {
 
     #[test]
     fn a_checkpoint_is_due_only_when_it_frees_about_its_size() {
-        let policy = CheckpointPolicy {
-            min_growth_bytes: 64 << 20,
-            last_file_bytes: 200 << 20,
-            table_file_bytes: 0,
-            threshold_factor: 1.0,
-        };
+        let policy = CheckpointPolicy { min_growth_bytes: 64 << 20, last_file_bytes: 200 << 20, threshold_factor: 1.0 };
         for (growth_mib, dropped_mib, expected) in [(199, 0, false), (200, 0, true), (20, 109, false), (20, 110, true)]
         {
             let growth =

@@ -43,7 +43,6 @@ pub(super) struct LoadedCheckpoint {
     pub header: CheckpointHeader,
     pub tables: Tables,
     pub file_bytes: u64,
-    pub table_file_bytes: u64,
     /// Whether the file is this replica's snapshot, and not a temporary copy of a peer's.
     pub is_local: bool,
 }
@@ -294,11 +293,10 @@ impl CutReader {
         required: Timestamp,
         is_local: bool,
     ) -> anyhow::Result<Option<ReplicaInput>> {
-        let Some(Snapshot { file, attachments, .. }) = snapshot else {
+        let Some(Snapshot { file, .. }) = snapshot else {
             return Ok(None);
         };
         let file_bytes = file.get_length()?;
-        let table_file_bytes = attachments.iter().map(|file| file.get_length()).sum();
         let reader = spawn_blocking(|| CheckpointReader::open(file)).await??;
         let timestamp = reader.header.state.get_timestamp();
         if timestamp < required || timestamp <= self.timestamp {
@@ -312,9 +310,9 @@ impl CutReader {
             metadata.get_log(partition).is_none()
                 && MemoryPool::get_current().get_excess_bytes(MemoryClass::Spillable) > 0
         };
-        let (header, tables) = spawn_blocking(|| reader.load_tables(attachments, is_skipped)).await??;
+        let (header, tables) = spawn_blocking(|| reader.load_tables(is_skipped)).await??;
         tracing::info!(log = %self.context.log, timestamp, file_bytes, is_local, "loaded a checkpoint");
         (self.timestamp, self.next_index) = (timestamp, header.state.get_next_index());
-        Ok(Some(ReplicaInput::Checkpoint(LoadedCheckpoint { header, tables, file_bytes, table_file_bytes, is_local })))
+        Ok(Some(ReplicaInput::Checkpoint(LoadedCheckpoint { header, tables, file_bytes, is_local })))
     }
 }

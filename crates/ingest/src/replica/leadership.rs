@@ -92,7 +92,7 @@ pub(super) struct Leadership {
 
 impl Leadership {
     pub fn new(context: Arc<ReplicaContext>) -> Self {
-        let labels = [("log", context.log.get_slot().to_string())];
+        let labels = [("log", context.log.to_string())];
         Self {
             context,
             phase: Phase::Following,
@@ -265,8 +265,6 @@ impl Leadership {
         }
         while active.in_flight_count < MAX_BATCHES_IN_FLIGHT {
             let records = active.sequencer.take_batch(state, tables);
-            // A validation that could not read a row has no valid result.
-            tables.check_files()?;
             if records.is_empty() {
                 break;
             }

@@ -10,8 +10,6 @@ mod cut_reader;
 mod discarded_cuts;
 mod leadership;
 mod membership;
-mod merge_policy;
-mod merger;
 mod served_tables;
 mod takeover;
 mod write_admission;
@@ -34,18 +32,12 @@ use tokio::time::Instant;
 use self::checkpointer::Checkpointer;
 use self::cut_reader::{CutReader, CutStep, ReplicaInput};
 use self::leadership::Leadership;
-pub use self::merger::MergeSlots;
-use self::merger::Merger;
 use self::served_tables::ServedTables;
 use crate::protocol::{CutRecorder, LogState};
-use crate::table_files::TableFileFactory;
 use crate::worker::WorkerContext;
 
 /// The most requests that are taken in before the next log entry is assembled.
 const MAX_REQUESTS_PER_ITERATION: usize = 1024;
-
-/// A writer of files pauses this many times as long as it works, which leaves the disk and a core to the logs.
-const PAUSE_RATIO: u32 = 3;
 
 type Responder = oneshot::Sender<WriteResponse>;
 
@@ -67,16 +59,6 @@ struct ReplicaContext {
 }
 
 impl ReplicaContext {
-    /// Returns the factory of a job that lasts at most as long as `owner`. It does not pause if writers may wait for it.
-    fn create_file_factory(&self, owner: &Arc<()>, job: &'static str) -> TableFileFactory {
-        TableFileFactory {
-            group: self.group.clone(),
-            pause_ratio: if self.worker.residency.expects_eviction() { 0 } else { PAUSE_RATIO },
-            owner: Arc::downgrade(owner),
-            written_bytes: metrics::counter!("tidemark_table_written_bytes_total", "cause" => job),
-        }
-    }
-
     /// Returns whether a restart would need the checkpoint of a peer.
     fn lacks_discarded_cuts(&self) -> bool {
         *self.recoverable_timestamp.borrow() < self.discarded_timestamp.load(Ordering::Relaxed)
@@ -110,8 +92,6 @@ impl ReplicaHandle {
         let task = pool::spawn_task(TaskControl::new_batched(Priority::Foreground), async move {
             match replica.run(request_receiver).await {
                 Ok(()) => {}
-                // The coordinators have discarded its cuts, and the worker is about to stop it.
-                Err(_) if !worker.control.get_metadata().logs.contains_key(&log) => {}
                 Err(error) if is_storage_failure(&error) || is_memory_failure(&error) => {
                     _ = worker.storage_failures.send((log, error))
                 }
@@ -193,7 +173,6 @@ struct Replica {
     tables: ServedTables,
     leadership: Leadership,
     checkpointer: Checkpointer,
-    merger: Merger,
     cuts: CutRecorder,
     created_at: Timestamp,
     /// False while earlier cuts are replayed.
@@ -207,13 +186,12 @@ struct Replica {
 
 impl Replica {
     fn new(context: Arc<ReplicaContext>, created_at: Timestamp) -> Self {
-        let labels = [("log", context.log.get_slot().to_string())];
+        let labels = [("log", context.log.to_string())];
         Self {
             state: LogState::new(created_at),
             tables: ServedTables::new(context.clone()),
             leadership: Leadership::new(context.clone()),
             checkpointer: Checkpointer::new(context.clone()),
-            merger: Merger::new(context.clone()),
             cuts: CutRecorder::new(created_at),
             created_at,
             is_at_latest_cut: false,
@@ -246,16 +224,13 @@ impl Replica {
                     self.follow_term();
                 }
                 applied = self.tables.wait_for_bulk_write() => {
-                    self.tables.finish_bulk_write(applied)?;
+                    self.tables.finish_bulk_write(applied);
                     // This releases the submissions that have waited for the partitions.
                     self.leadership.record_cut(&[]);
                     self.review_checkpoint();
                 }
                 Ok(()) = status.changed() => self.follow_term(),
-                _ = checkpoint_timer.tick() => {
-                    self.review_table_files()?;
-                    self.review_checkpoint();
-                }
+                _ = checkpoint_timer.tick() => self.review_checkpoint(),
                 () = &mut closed => {
                     let cause = group.get_status().storage_error.unwrap_or_default();
                     return Err(anyhow::Error::new(ConsensusError::Closed).context(cause));
@@ -291,15 +266,6 @@ impl Replica {
         Ok(false)
     }
 
-    /// Starts merges. It fails if a table with cold rows has a corrupt file, which only a peer can replace.
-    fn review_table_files(&mut self) -> anyhow::Result<()> {
-        let tables = self.tables.get_tables();
-        tables.check_cold_files()?;
-        let replaced_bytes = self.merger.review_tables(tables);
-        self.checkpointer.review_table_files(replaced_bytes, tables);
-        Ok(())
-    }
-
     /// Reports what the replica can recover by itself, and starts a checkpoint if one is due.
     fn review_checkpoint(&mut self) {
         let checkpoint_timestamp = self.context.checkpoint_timestamp.load(Ordering::Relaxed).max(self.created_at);
@@ -308,7 +274,7 @@ impl Replica {
         if timestamp > *self.context.recoverable_timestamp.borrow() {
             self.context.recoverable_timestamp.send_replace(timestamp);
         }
-        if self.tables.can_checkpoint() && !self.merger.is_behind() {
+        if self.tables.can_checkpoint() {
             self.checkpointer.record_drops(self.tables.take_dropped_bytes());
             // During a replay, a later entry may still have the discarded cuts.
             let has_applied_discarded_cuts = self.is_at_latest_cut
@@ -334,7 +300,6 @@ impl Replica {
                 self.checkpointer.record_restore(&checkpoint);
                 self.state = checkpoint.header.state;
                 self.cuts = CutRecorder::new(self.state.get_timestamp());
-                self.context.worker.residency.set_tables(self.context.log, &checkpoint.tables);
                 self.tables.replace_tables(checkpoint.tables);
                 Ok(())
             }
@@ -348,9 +313,8 @@ impl Replica {
         let commits = cut.iter().flat_map(|cut| &cut.commits).copied();
         let min_catalog_version = cut.as_ref().map_or(0, |cut| cut.min_catalog_version);
         let effects = self.state.apply_cut(timestamp, head, entries.records, commits, min_catalog_version)?;
-        let change_count = effects.writes.values().flatten().map(|writes| writes.get_change_count() as u64).sum();
+        let change_count = effects.writes.values().flatten().map(|writes| writes.changes.len() as u64).sum();
         self.tables.apply_writes(timestamp, effects.writes).await;
-        self.tables.get_tables().check_files()?;
         self.tables.advance_upper(self.state.get_upper(), is_latest);
         self.leadership.record_cut(&effects.outcomes);
         self.context.applied_timestamp.store(timestamp, Ordering::Relaxed);

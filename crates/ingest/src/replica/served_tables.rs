@@ -12,7 +12,6 @@ use tidemark_runtime::pool::{self, Priority, Task};
 use tidemark_store::Retention;
 
 use super::ReplicaContext;
-use crate::loadable_writes::LoadableWrites;
 use crate::protocol::{TableReader, is_bulk_write};
 use crate::tables::{AppliedBulkWrite, CutWrites, Tables};
 use crate::worker::list_tables;
@@ -62,9 +61,9 @@ impl ServedTables {
         self.catalog.is_some()
     }
 
-    /// Returns whether all tables have the last applied cut, and are served or must leave memory during their replay.
+    /// Returns whether the tables are served, and all have the last applied cut.
     pub fn can_checkpoint(&self) -> bool {
-        (self.is_served() || self.context.worker.residency.needs_flush()) && !self.tables.has_detached_partitions()
+        self.is_served() && !self.tables.has_detached_partitions()
     }
 
     /// Returns the size of the tables that were dropped since the last call.
@@ -108,10 +107,9 @@ impl ServedTables {
             (self.context.worker.control.get_metadata(), self.context.worker.config.max_uncut_bytes);
         let skipped =
             writes.extract_if(.., |partition, _| metadata.get_log(*partition).is_none()).flat_map(|(_, writes)| writes);
-        self.dropped_bytes += skipped.map(|writes| writes.get_byte_size() as u64).sum::<u64>();
+        self.dropped_bytes += skipped.map(|writes| writes.changes.get_byte_size() as u64).sum::<u64>();
         let is_blocked = |(partition, writes): (&PartitionId, &Vec<_>)| {
-            (self.tables.is_draining() || self.tables.is_detached(*partition))
-                && LoadableWrites::are_bulk_writes(writes, uncut_bytes)
+            (self.tables.is_draining() || self.tables.is_detached(*partition)) && is_bulk_write(writes, uncut_bytes)
         };
         if writes.iter().any(is_blocked) || is_bulk_write(self.tables.list_deferred_writes(), uncut_bytes) {
             while let Some(applied) = self.bulk_writes.next().await {
@@ -120,7 +118,7 @@ impl ServedTables {
         }
         // Registering a partition may advance it, so only a registered one is detached.
         let is_bulk = |partition: &_, writes: &mut Vec<_>| {
-            self.registrations.contains_key(partition) && LoadableWrites::are_bulk_writes(writes, uncut_bytes)
+            self.registrations.contains_key(partition) && is_bulk_write(&*writes, uncut_bytes)
         };
         let bulk_writes: CutWrites = writes.extract_if(.., is_bulk).collect();
         if !bulk_writes.is_empty() {
@@ -128,9 +126,9 @@ impl ServedTables {
             let bulk_write = self.tables.detach_partitions(timestamp, bulk_writes);
             self.bulk_writes.push(pool::spawn_job(Priority::Foreground, || bulk_write.apply_writes()));
         }
-        for (partition, writes) in writes {
+        for (&partition, writes) in &writes {
             let previous_bytes = (!self.is_served()).then(|| self.tables.get_history_bytes(partition));
-            self.tables.load_and_apply_writes(partition, timestamp, writes);
+            self.tables.apply_writes(partition, timestamp, writes);
             if let Some(previous_bytes) = previous_bytes {
                 self.replayed_bytes += self.tables.get_history_bytes(partition).saturating_sub(previous_bytes);
             }
@@ -146,11 +144,9 @@ impl ServedTables {
     }
 
     /// Brings the partitions of `applied` to the upper of the others.
-    pub fn finish_bulk_write(&mut self, applied: AppliedBulkWrite) -> anyhow::Result<()> {
+    pub fn finish_bulk_write(&mut self, applied: AppliedBulkWrite) {
         self.tables.attach_partitions(applied);
-        self.tables.check_files()?;
         self.advance_upper(self.tables.get_upper(), true);
-        Ok(())
     }
 
     /// Completes the times below `upper`. `is_latest` is false while cuts are replayed.
@@ -185,8 +181,7 @@ impl ServedTables {
         self.registrations.retain(|&partition, _| metadata.get_log(partition).is_some());
         let dropped = self.tables.iter().filter(|(partition, _)| metadata.get_log(*partition).is_none());
         let dropped = dropped.map(|(_, table)| table.store.get_stats());
-        self.dropped_bytes +=
-            dropped.map(|stats| (stats.get_total_bytes() + stats.changelog_bytes) as u64).sum::<u64>();
+        self.dropped_bytes += dropped.map(|stats| (stats.live_bytes + stats.changelog_bytes) as u64).sum::<u64>();
         self.tables.retain_tables(|partition| metadata.get_log(partition).is_some());
         for (partition, item) in list_tables(&metadata, self.context.log) {
             let store = &self.tables.ensure_table(partition, item.get_key_columns()).store;
@@ -194,13 +189,12 @@ impl ServedTables {
                 self.has_future_tables = true;
                 continue;
             }
-            let registration = self.registrations.entry(partition).or_insert_with(|| {
+            self.registrations.entry(partition).or_insert_with(|| {
                 // The store must not answer for earlier times, at which a restored archive can have rows.
                 store.advance_upper(upper);
                 store.compact(&Retention { since: item.created_at, index_since: item.created_at, snapshots: vec![] });
                 worker.host.register_partition(partition, store.clone())
             });
-            registration.set_valid_times(metadata.catalog.get_valid_times(partition));
         }
     }
 }

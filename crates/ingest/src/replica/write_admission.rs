@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_protocol::write::{StageStep, Submission};
+use tidemark_protocol::write::{PartitionWrites, StageStep, Submission, UPSERT};
 use tidemark_repr::SqlResult;
 use tidemark_runtime::timing::SPILL_TIMEOUT;
 use tidemark_timeline::TransactionId;
@@ -12,12 +12,11 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::{ReplicaContext, Responder};
-use crate::loadable_writes::LoadableWrites;
 use crate::memory_grants::WriteCost;
 use crate::protocol::LogState;
-use crate::tables::{MIN_BULK_DELETION_BYTES, Tables};
+use crate::tables::Tables;
 
-/// The time for a renewal. An insertion waits no longer while the previous one has been refused.
+/// The time for a renewal. A write waits no longer while the previous one of its kind has been refused.
 const MIN_DELAY: Duration = Duration::from_millis(300);
 /// A change is in a message, in the changelog and in the table.
 const COPY_COUNT: usize = 3;
@@ -51,37 +50,28 @@ pub(super) struct WriteAdmission {
 /// Returns the memory that each replica needs to apply `submission`.
 fn estimate_cost(submission: &Submission, state: &LogState, tables: &Tables) -> WriteCost {
     let mut cost = WriteCost { byte_count: 0, has_upsert: false };
-    let (mut change_counts, mut is_deletion) = (BTreeMap::<_, usize>::new(), true);
-    let mut add_writes = |writes: &LoadableWrites, copy_count: usize, is_applied: bool| {
-        let kinds = writes.get_change_kinds();
+    let mut change_counts = BTreeMap::<_, usize>::new();
+    let mut add_writes = |writes: &PartitionWrites, copy_count: usize, is_applied: bool| {
         if is_applied {
-            *change_counts.entry(writes.get_partition()).or_default() += writes.get_change_count();
+            *change_counts.entry(writes.partition).or_default() += writes.changes.len();
         }
-        cost.byte_count += copy_count * writes.get_byte_size();
-        is_deletion &= kinds.is_deletion;
-        if is_applied && kinds.may_change_any_row {
-            // The deletion of all rows first loads the cold ones.
-            cost.byte_count += tables.get_cold_bytes(writes.get_partition());
-        }
-        cost.has_upsert |= kinds.has_upsert;
+        cost.byte_count += copy_count * writes.changes.get_byte_size();
+        cost.has_upsert |= writes.changes.iter().any(|(_, diff)| diff == UPSERT);
     };
-    let own_writes = submission.request.writes.iter().cloned().map(LoadableWrites::Resident);
-    match submission.request.stage {
-        None => own_writes.for_each(|writes| add_writes(&writes, COPY_COUNT, true)),
+    let request = &submission.request;
+    match request.stage {
+        None => request.writes.iter().for_each(|writes| add_writes(writes, COPY_COUNT, true)),
         Some((id, StageStep::Commit(_))) => {
             let stages = state.stages.list_stages().filter(|(stage_id, _)| *stage_id == id);
             let staged_writes = stages.flat_map(|(_, stage)| stage.chunks.values().flatten());
             staged_writes.for_each(|writes| add_writes(writes, COPY_COUNT - 1, true));
         }
-        Some(_) => own_writes.for_each(|writes| add_writes(&writes, 1, false)),
+        Some(_) => request.writes.iter().for_each(|writes| add_writes(writes, 1, false)),
     }
     for (partition, change_count) in change_counts {
         // A row that is replaced or deleted is copied to the changelog and to the old versions.
-        let max_copied_bytes = if is_deletion { MIN_BULK_DELETION_BYTES } else { usize::MAX };
-        let row_bytes = tables.estimate_row_bytes(partition, change_count);
-        // A cold row enters the memory with its deletion.
-        let loaded_bytes = if is_deletion { row_bytes.min(tables.get_cold_bytes(partition)) } else { 0 };
-        cost.byte_count += change_count * CHANGE_OVERHEAD_BYTES + 2 * row_bytes.min(max_copied_bytes) + loaded_bytes;
+        cost.byte_count +=
+            change_count * CHANGE_OVERHEAD_BYTES + 2 * tables.estimate_row_bytes(partition, change_count);
     }
     cost
 }
@@ -129,7 +119,7 @@ impl WriteAdmission {
                     queue.writes.push_front(write);
                     break;
                 }
-                queue.is_refusing = result.is_err() && write.cost.has_upsert;
+                queue.is_refusing = result.is_err();
                 decisions.push((write.submission, write.responder, result));
             }
         }

@@ -15,8 +15,8 @@ mod submission;
 
 pub use admin::{LogAdminRequest, LogReplicaStatus};
 pub use request::{
-    ADD_COPY, CLEAR, CommitError, CommitRequest, DELETE, DELETE_IF_EQUAL, MOVE, PartitionReads, PartitionWrites,
-    REMOVE_COPY, ReservationId, StageId, StageStep, UPSERT,
+    ADD_COPY, CLEAR, CommitError, CommitRequest, DELETE, MOVE, PartitionReads, PartitionWrites, REMOVE_COPY,
+    ReservationId, StageId, StageStep, UPSERT,
 };
 pub use spill::{
     DEFAULT_WRITE_BUFFER_BYTES, Extent, SpillFile, SpilledKeys, SpilledWrites, enable_spills, get_write_buffer_bytes,

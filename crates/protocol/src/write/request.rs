@@ -27,10 +27,6 @@ pub const REMOVE_COPY: Diff = 4;
 /// Deletes all rows. The entry has no datums, and is the only one of its [`PartitionWrites`].
 pub const CLEAR: Diff = 5;
 
-/// Deletes a row if one of its columns has a given value. The entry has the datums of the key, that value, the index of the column,
-/// and the value of the column in a row that was stored before it was added.
-pub const DELETE_IF_EQUAL: Diff = -2;
-
 /// The reads and writes of one transaction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CommitRequest {
@@ -140,18 +136,13 @@ pub struct PartitionWrites {
     pub partition: PartitionId,
     /// The columns of the table's primary key, in key order.
     pub key_columns: Vec<usize>,
-    /// Entries marked [`UPSERT`] or [`DELETE`], or with one of the kinds that only sources and expiry use, applied in order. A key may repeat.
+    /// Entries marked [`UPSERT`] or [`DELETE`], or with one of the kinds that only sources use, applied in order. A key may repeat.
     pub changes: RowBatch,
     /// The columns, ascending, that an upsert of an existing row leaves unchanged. None is part of the key.
     pub kept_columns: Vec<usize>,
 }
 
 impl PartitionWrites {
-    /// Returns whether every change is a [`DELETE`].
-    pub fn is_deletion(&self) -> bool {
-        self.changes.iter().all(|(_, kind)| kind == DELETE)
-    }
-
     /// Returns whether this is a [`CLEAR`], or a placeholder: one without changes, which stands for those in a stage.
     pub fn may_change_any_row(&self) -> bool {
         self.changes.iter().next().is_none_or(|(_, kind)| kind == CLEAR)

@@ -1,4 +1,4 @@
-//! Uncommitted data in temporary files, so that the size of a transaction does not depend on the memory of a node before its commit.
+//! Uncommitted data in temporary files, so that the size of a transaction does not depend on a frontend's memory.
 //!
 //! A file has no name and is never synced. It disappears with its last [`Extent`], or with the process.
 
@@ -30,17 +30,11 @@ pub fn get_write_buffer_bytes() -> usize {
     SETTINGS.get().map_or(DEFAULT_WRITE_BUFFER_BYTES, |(_, byte_count)| *byte_count)
 }
 
-/// Appends to one temporary file, which it creates on first use. Only one of its clones may append.
-#[derive(Clone, Default)]
+/// Appends to one temporary file, which it creates on first use.
+#[derive(Default)]
 pub struct SpillFile {
     file: Option<Arc<File>>,
     length: u64,
-}
-
-impl std::fmt::Debug for SpillFile {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "a file of {} bytes", self.length)
-    }
 }
 
 /// A range of a [`SpillFile`].
@@ -49,7 +43,6 @@ pub struct Extent {
     file: Arc<File>,
     offset: u64,
     length: usize,
-    checksum: u32,
 }
 
 impl std::fmt::Debug for Extent {
@@ -71,8 +64,7 @@ impl SpillFile {
             None => self.file.insert(Arc::new(NamedTempFile::new_in(directory).map_err(convert_error)?.into_file())),
         };
         file.write_all_at(bytes, self.length).map_err(convert_error)?;
-        let extent =
-            Extent { file: file.clone(), offset: self.length, length: bytes.len(), checksum: crc32fast::hash(bytes) };
+        let extent = Extent { file: file.clone(), offset: self.length, length: bytes.len() };
         self.length += bytes.len() as u64;
         Ok(extent)
     }
@@ -95,9 +87,6 @@ impl Extent {
     pub fn read_bytes(&self) -> SqlResult<Vec<u8>> {
         let mut bytes = vec![0; self.length];
         self.file.read_exact_at(&mut bytes, self.offset).map_err(convert_error)?;
-        if crc32fast::hash(&bytes) != self.checksum {
-            return Err(convert_error(io::Error::other(format!("{self:?} have a wrong checksum"))));
-        }
         Ok(bytes)
     }
 }

@@ -15,7 +15,6 @@ use tidemark_protocol::node::*;
 use tidemark_protocol::operation::*;
 use tidemark_protocol::oracle::*;
 use tidemark_protocol::sessions::*;
-use tidemark_repr::profile::{OperatorProfile, OperatorSubject};
 use tidemark_repr::{Incarnation, LogId};
 use tidemark_runtime::DeploymentIdentity;
 use tidemark_timeline::*;
@@ -41,14 +40,7 @@ const EXCEPTION: FrontierException = FrontierException {
 };
 
 fn build_statistics() -> ViewStatistics {
-    ViewStatistics {
-        state_bytes: 1,
-        cpu_us: 2,
-        input_change_count: 3,
-        paced_us: 4,
-        source_cpu_us: 5,
-        error: Some(crate::build_error()),
-    }
+    ViewStatistics { state_bytes: 1, cpu_us: 2, input_change_count: 3, paced_us: 4, error: Some("e".into()) }
 }
 
 fn build_advance() -> LogAdvance {
@@ -114,7 +106,6 @@ fn list_metadata_changes() -> Vec<MetadataChange> {
         output: stage,
         columns: Some(vec![1]),
         hot_keys,
-        shared_stage: Some(COLLECTION),
     }));
     vec![
         MetadataChange::Catalog(build_operations()),
@@ -214,7 +205,7 @@ fn feed_messages_keep_their_bytes() {
             free_bytes: 7,
         },
         Report::CompleteHistories(vec![LogId(1)]),
-        Report::DiskFailure(true),
+        Report::RemovalFailure(true),
         Report::Capacity(NodeCapacity {
             core_mask: vec![1],
             max_millicores: 2,
@@ -277,7 +268,6 @@ fn control_messages_keep_their_bytes() {
         ControlRequest::FetchCuts { log: LogId(1), after: 2 },
         ControlRequest::Describe,
         ControlRequest::FetchViewStatistics,
-        ControlRequest::PlanStages(Vec::new()),
         ControlRequest::FetchWriteLimits(WriteUsage {
             node: NODE,
             sequence: 2,
@@ -285,7 +275,7 @@ fn control_messages_keep_their_bytes() {
             limits: [].into(),
         }),
         ControlRequest::AdvanceTimeline(1),
-        ControlRequest::ReportLostCut { name: "n".into(), seen: 2, is_registered: true },
+        ControlRequest::ReportLostCut { request_id, name: "n".into(), seen: 2, is_registered: true },
         ControlRequest::ProbeAddress("a".into()),
         ControlRequest::ResetWitnesses(RequestId::new(1, 2)),
         ControlRequest::ActivateVersion { request_id, version: 5 },
@@ -307,7 +297,6 @@ fn control_messages_keep_their_bytes() {
     };
     let responses = [
         ControlResponse::NotLeader,
-        ControlResponse::StagesPlanned(true),
         ControlResponse::Changed(Ok(VALUE)),
         ControlResponse::Changed(Err(build_error())),
         ControlResponse::Commit(CommitOutcome::Committed(1)),
@@ -389,13 +378,8 @@ fn node_messages_keep_their_bytes() {
         former_addresses: vec!["b".into()],
     });
     let deployment = Deployment { deployment_id: "d".into(), coordinator_addresses: vec!["a".into()] };
-    let trends = vec![TrendSample { end_ms: 3, lag_ms: 4, bucket_counts: [vec![5], vec![6], vec![7]] }];
-    let health = NodeHealth {
-        name: "n".into(),
-        unready_reason: Some("r".into()),
-        histograms: [("h".into(), vec![2])].into(),
-        trends,
-    };
+    let health =
+        NodeHealth { name: "n".into(), unready_reason: Some("r".into()), histograms: [("h".into(), vec![2])].into() };
     let mut encodings = Encodings::default();
     encodings.add_messages("Deployment", [deployment]);
     encodings.add_messages("IdentityResponse", responses);
@@ -409,8 +393,6 @@ fn session_messages_keep_their_bytes() {
     let user = Catalog::default().identify_role(DEFAULT_ROLE).unwrap();
     let requests = [
         PeerRequest::ListSessions,
-        PeerRequest::ListStatements,
-        PeerRequest::ResetStatements,
         PeerRequest::Signal { process_id: 5, signal: Signal::Cancel, authority: SignalAuthority::Superuser },
         PeerRequest::Signal { process_id: 5, signal: Signal::Terminate, authority: SignalAuthority::SecretKey(6) },
         PeerRequest::Signal { process_id: 5, signal: Signal::Drain, authority: SignalAuthority::Role(user.clone()) },
@@ -429,29 +411,6 @@ fn session_messages_keep_their_bytes() {
         SessionDescription { frontend: "f".into(), process_id: 1, user, client_address, start_us: 2, activity };
     let mut encodings = Encodings::default();
     encodings.add_messages("PeerRequest", requests);
-    let subjects = [OperatorSubject::Source(tidemark_repr::CollectionId(4)), OperatorSubject::Operator("Join".into())];
-    let operators =
-        subjects.map(|subject| OperatorProfile { subject, consumers: vec![1], row_count: 2, byte_count: 3, cpu_ns: 4 });
-    let (partition, duration) =
-        (tidemark_repr::PartitionId::new(tidemark_repr::CollectionId(5), 0), std::time::Duration::from_secs(1));
-    encodings.add_messages(
-        "PartitionProfile",
-        [tidemark_protocol::load::PartitionProfile { partition, duration, operators: operators.into() }],
-    );
-    let statistics = tidemark_protocol::statement_statistics::StatementStatistics {
-        user: session.user.clone(),
-        query_id: 1,
-        query: "SELECT $1".into(),
-        totals: tidemark_protocol::statement_statistics::ExecutionTotals::new(2.0, 3, 0.5),
-        read_waits: [(tidemark_repr::CollectionId(4), 1.5)].into(),
-    };
-    encodings.add_messages(
-        "PeerResponse",
-        [
-            PeerResponse::Statements(vec![statistics]),
-            PeerResponse::Sessions(vec![session]),
-            PeerResponse::Signaled(Ok(true)),
-        ],
-    );
+    encodings.add_messages("PeerResponse", [PeerResponse::Sessions(vec![session]), PeerResponse::Signaled(Ok(true))]);
     encodings.assert_pinned("sessions");
 }

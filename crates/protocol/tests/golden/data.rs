@@ -127,7 +127,6 @@ fn stream_messages_keep_their_bytes() {
         StreamResponse::JoinIdleSet { id: 1, set_id: 2, lower: 4, upper: 7 },
         StreamResponse::AdvanceIdleSet { set_id: 2, upper: 7 },
         StreamResponse::LeaveIdleSet { id: 1, upper: 7 },
-        StreamResponse::Cost { id: 1, cpu_us: 2 },
     ];
     let mut encodings = Encodings::default();
     encodings.add_messages("StreamRequest", opens.into_iter().chain(requests));

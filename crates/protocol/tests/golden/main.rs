@@ -6,7 +6,6 @@
 mod control;
 mod data;
 mod history;
-mod view_state;
 
 use std::fmt::Write;
 

@@ -6,12 +6,12 @@
 
 use std::sync::Arc;
 
-use tidemark_catalog::{Catalog, MaterializedView};
+use tidemark_catalog::Catalog;
 use tidemark_dataflow::{Dataflow, Limits};
 use tidemark_expr::{MfpEvaluator, RelationExpr};
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::{CollectionId, PartitionId, RowBatch, SqlError, SqlResult, Timestamp, UpdateBatch};
-use tidemark_sql::optimizer::{can_plan_fail, plan_view};
+use tidemark_sql::optimizer::{can_plan_fail, optimize_dataflow};
 use tidemark_store::Selection;
 
 use crate::executor::run_dataflow_on_pool;
@@ -31,8 +31,8 @@ pub(super) enum ErrorCheck {
 }
 
 impl ErrorCheck {
-    pub(super) fn new(view: &MaterializedView, catalog: &Catalog) -> Self {
-        let plan = plan_view(view, catalog);
+    pub(super) fn new(definition: &RelationExpr, catalog: &Catalog) -> Self {
+        let plan = optimize_dataflow(definition.clone(), catalog);
         if can_plan_fail(&plan, catalog) || Dataflow::new(&plan).is_err() {
             return Self::Evaluation(Arc::new(plan));
         }
@@ -64,7 +64,7 @@ async fn fetch_inputs(
     for collection in plan.list_collections() {
         let item = context.catalog.get_item(collection);
         let item = item.ok_or_else(|| SqlError::internal(format!("collection {collection} is not in the catalog")))?;
-        partitions.extend(item.list_partitions());
+        partitions.extend((0..item.get_partition_count()).map(|index| PartitionId::new(collection, index)));
     }
     let max_bytes = MAX_INPUT_BYTES / partitions.len().max(1);
     let build_peek = |partition: &PartitionId| Peek {

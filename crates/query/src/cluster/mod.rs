@@ -13,12 +13,10 @@
 //! starts at once for a view that the frontier summary lists as behind, and after the peek client's hedge delay for
 //! any other. Every step gives the same answer, so a wrong or stale summary costs only time.
 
-mod analysis;
 mod error_check;
 mod prefetch;
 mod recompute;
 mod sequences;
-mod statistics;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -65,7 +63,6 @@ struct SourceState {
     /// The base tables of views that have lagged, or `None` for those with a temporal filter.
     base_tables: Mutex<HashMap<RevisionKey, Option<Arc<[CollectionId]>>>>,
     recomputer: Recomputer,
-    statistics: statistics::StatisticsCache,
     /// The rounds of peeks that a prefetch has missed in part, and answered whole.
     prefetch_counts: [metrics::Counter; 2],
 }
@@ -140,7 +137,6 @@ impl ClusterSource {
             base_tables,
             recomputer: Recomputer::new(),
             prefetch_counts,
-            statistics: Default::default(),
         });
         tidemark_runtime::spawn(follow_cuts(Arc::downgrade(&state), cuts));
         Self { peeks, state }
@@ -271,7 +267,7 @@ impl ReadSource for ClusterSource {
         peeks: Vec<Peek>,
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> SqlResult<Vec<RowBatch>> {
-        let cached = self.state.cache.answer_peeks(context.timestamp, &peeks).await;
+        let cached = self.state.cache.answer_peeks(context.timestamp, &peeks);
         self.fetch_missing_answers(context, peeks, cached, rebuild_peeks).await
     }
 }
@@ -309,30 +305,15 @@ impl ClusterSource {
             }
         }
         if let Some(round) = self.restart_round(context, &suspects, &[], rebuild_peeks) {
-            return record_delay(context, &suspects, round).await;
+            return round.await;
         }
         let mut call = self.send_peeks(context, peeks);
         if let Some(result) = call.call.wait_until_delayed().await {
             call.is_finished = true;
             return result;
         }
-        let pending = Vec::from_iter(call.call.get_pending().into_iter().map(|(partition, _)| partition));
-        record_delay(context, &pending, Box::pin(self.wait_for_delayed_call(context, call, marked, rebuild_peeks)))
-            .await
+        Box::pin(self.wait_for_delayed_call(context, call, marked, rebuild_peeks)).await
     }
-}
-
-/// Waits for `answers`, and reports that time for the collections of the `delayed` partitions.
-async fn record_delay<T>(
-    context: &StatementContext<'_>,
-    delayed: &[PartitionId],
-    answers: impl Future<Output = T>,
-) -> T {
-    let start = tokio::time::Instant::now();
-    let result = answers.await;
-    let collections = std::collections::BTreeSet::from_iter(delayed.iter().map(|partition| partition.collection));
-    context.wait_report.record_delay(collections, start.elapsed());
-    result
 }
 
 /// Fills the missing answers of `cached` with those of `fetched`, in order.

@@ -52,12 +52,8 @@ impl SessionPrefetch {
         self.finish_transaction();
         self.is_interactive = !is_final;
         let is_cached = source.state.cache.build_readable_test(context.timestamp);
-        let is_moved_and_cached = |id| {
-            let partition = context.catalog.get_item(id).map(|item| item.get_partition(0));
-            partition.is_some_and(|partition| partition.generation > 0 && is_cached(partition))
-        };
         let needs_worker = |query: &PreparedQuery| {
-            !query.get_collections().iter().all(|id| is_cached(PartitionId::new(*id, 0)) || is_moved_and_cached(*id))
+            !query.get_collections().iter().all(|collection| is_cached(PartitionId::new(*collection, 0)))
         };
         let remote_queries = queries.iter().flatten().filter(|(query, _)| needs_worker(query));
         let remote_queries: Vec<_> = remote_queries.copied().map(Ok).collect();
@@ -109,21 +105,14 @@ struct PrefetchedSource<'a> {
 }
 
 impl ReadSource for PrefetchedSource<'_> {
-    fn as_cluster(&self) -> Option<&ClusterSource> {
-        Some(self.source)
-    }
-
     async fn peek_all(
         &self,
         context: &StatementContext<'_>,
         peeks: Vec<Peek>,
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> SqlResult<Vec<RowBatch>> {
-        if context.wait_report.is_analyzing {
-            return Box::pin(self.source.peek_and_measure(context, &peeks, rebuild_peeks)).await;
-        }
         let state = &self.source.state;
-        let mut answers = state.cache.answer_peeks(context.timestamp, &peeks).await;
+        let mut answers = state.cache.answer_peeks(context.timestamp, &peeks);
         state.lookups.record_peeks(&peeks);
         let prefetch = self.prefetch.current.lock().clone();
         if self.prefetch.is_interactive && answers.iter().any(Option::is_none) {

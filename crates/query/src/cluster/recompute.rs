@@ -111,12 +111,12 @@ fn plan_lookup(
     columns: &[usize],
     key_permits: Arc<Semaphore>,
 ) -> Option<Arc<LookupPlan>> {
-    let definition = catalog.get_item(view)?.as_materialized_view()?;
+    let definition = find_definition(catalog, view)?;
     let compare = |(index, column): (usize, &usize)| {
         ScalarExpr::new_equality(ScalarExpr::Column(*column), ScalarExpr::Parameter(index))
     };
     let predicates = columns.iter().enumerate().map(compare).collect();
-    let program = plan_definition(&definition.plan, predicates, catalog, LoweringMode::Deterministic).ok()?;
+    let program = plan_definition(definition, predicates, catalog, LoweringMode::Deterministic).ok()?;
     // A probe for errors has no columns and no keys, so it never runs the program.
     let is_keyed = columns.is_empty() || program.list_fetches().all(|(_, fetch)| fetch.access.is_keyed());
     is_keyed.then(|| Arc::new(LookupPlan { program, error_check: ErrorCheck::new(definition, catalog), key_permits }))

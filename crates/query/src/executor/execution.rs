@@ -140,17 +140,6 @@ impl Execution {
         (self.round_index, self.step_index) = (round_index, 0);
     }
 
-    /// Returns whether [`Program::projection`] has replaced the steps of the current round.
-    #[inline]
-    pub(super) fn try_skip_round(&mut self, program: &Program) -> bool {
-        let Some(projection) = program.projection.as_ref().filter(|_| self.chunk.is_none()) else { return false };
-        self.round_index == 0
-            || projection
-                .project_rows(&self.slots[projection.input], &self.parameters)
-                .map(|rows| self.result = rows)
-                .is_some()
-    }
-
     /// Runs the remaining steps of the current round, and after the last round the finishing.
     pub(super) fn run_round(&mut self, program: &Program) -> SqlResult<()> {
         let Program { rounds, finishing, output, .. } = program;

@@ -10,7 +10,9 @@ use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::work::{charge_work, estimate_row_work};
-use tidemark_repr::{Arena, Datum, Key, KeyPacker, Row, RowBatch, SqlResult, WorkingSet, compute_partition};
+use tidemark_repr::{
+    Arena, Datum, Key, KeyPacker, PartitionId, Row, RowBatch, SqlResult, WorkingSet, compute_partition,
+};
 use tidemark_sql::optimizer::scalar::Constraint;
 use tidemark_store::{KeyRange, ScanOrder, Selection};
 
@@ -127,7 +129,7 @@ impl Fetch {
         let arena = Arena::new();
         let plan = self.bind_plan(parameters)?;
         let mut add_peek = |index: u32, selection: Selection| {
-            let partition = self.item.get_partition(index);
+            let partition = PartitionId::new(self.item.id, index);
             peeks.push(Peek { partition, unchanged_since: None, selection, plan: plan.clone(), max_bytes });
         };
         let selection = match &self.access {

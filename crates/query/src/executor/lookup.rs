@@ -38,7 +38,7 @@ impl FetchSummary {
             && let [KeyPart::Value(ScalarExpr::Parameter(index))] = *lookup.parts
             && fetch.item.get_partition_count() == 1
         {
-            let partition = fetch.item.get_partition(0);
+            let partition = PartitionId::new(fetch.item.id, 0);
             summary.lookup =
                 Some(ParameterLookup { partition, column: lookup.columns[0] as u32, parameter_index: index as u32 });
         }

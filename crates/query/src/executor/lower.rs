@@ -19,7 +19,7 @@ use super::fetch::Fetch;
 use super::finishing::RowLimit;
 use super::lookup::FetchSummary;
 use super::order::{contains_negation, is_produced_in_order};
-use super::prefix_join::{find_prefix_length, is_numbered_prefix};
+use super::prefix_join::find_prefix_length;
 use super::program::{Operation, Program, Recursion, Round, Slot, Step};
 use super::stream::Stream;
 use crate::hidden_rows::HiddenRows;
@@ -126,7 +126,6 @@ pub(crate) fn lower_query(
     rounds.iter_mut().for_each(|round| round.summaries = round.fetches.iter().map(FetchSummary::new).collect());
     let slot_count = slot_rounds.len();
     Ok(Program {
-        projection: super::projection::Projection::new(&rounds, output, &finishing),
         rounds,
         slot_count,
         system_slots,
@@ -309,10 +308,7 @@ impl Lowering<'_> {
             RelationExpr::Let { id, value, body } => {
                 let slot = self.lower_to_slot(value, &Hints::default())?;
                 self.bindings.insert(*id, slot);
-                // The analyzer takes an unknown binding for a few rows, and a prefix for a share of its input.
-                if !is_numbered_prefix(value) {
-                    self.analyzer.add_binding(*id, value);
-                }
+                self.analyzer.add_binding(*id, value);
                 self.lower_plan(body, hints)?
             }
             _ => return Ok(Stream::new(self.lower_blocking(plan, hints)?, plan.get_arity())),

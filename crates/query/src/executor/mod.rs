@@ -23,7 +23,6 @@ mod order;
 mod pipeline;
 mod prefix_join;
 mod program;
-mod projection;
 mod pushdown;
 mod rounds;
 mod scratch;

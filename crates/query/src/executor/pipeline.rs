@@ -11,7 +11,7 @@ use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowRef, SqlError,
 
 use super::budget::MemoryAccount;
 use super::execution::bind_parameters;
-use super::join_table::{JoinTable, PREFETCHED_KEY_COUNT};
+use super::join_table::JoinTable;
 use super::program::Slot;
 use super::scratch::{Scratch, use_scratch};
 
@@ -149,8 +149,7 @@ impl Pipeline {
         reduction: Reduction,
         memory: MemoryAccount<'_>,
     ) -> SqlResult<RowBatch> {
-        let reducer = (!matches!(reduction, Reduction::None))
-            .then(|| Reducer::new(reduction, self.output.len(), memory.limit_bytes));
+        let reducer = (!matches!(reduction, Reduction::None)).then(|| Reducer::new(reduction));
         use_scratch(|scratch| {
             let mut sink = Sink { scratch, reducer, memory, predicate_arena: Arena::new() };
             if !slots[self.source.slot].is_empty() && !sink.is_full() {
@@ -164,18 +163,7 @@ impl Pipeline {
     fn push_rows(&self, slots: &[RowBatch], parameters: &[Datum<'_>], sink: &mut Sink<'_>) -> SqlResult<()> {
         let tables = self.build_tables(slots, parameters, sink)?;
         let mut arena = Arena::new();
-        let prefetched_keys = self.list_prefetched_keys(&tables);
-        let mut later_rows = slots[self.source.slot].iter().map(|(row, _)| row);
-        for (index, (row, diff)) in slots[self.source.slot].iter().enumerate() {
-            if !prefetched_keys.is_empty() && index.is_multiple_of(PREFETCHED_KEY_COUNT) {
-                let rows = Vec::from_iter(later_rows.by_ref().take(PREFETCHED_KEY_COUNT));
-                for (table, columns) in &prefetched_keys {
-                    let hash_row =
-                        |row: &&RowRef| table.hash_key(columns.iter().map(|column| Ok(row.get_datum(*column))));
-                    table
-                        .prefetch_candidates(&Vec::from_iter(rows.iter().map(|row| hash_row(row).unwrap_or_default())));
-                }
-            }
+        for (row, diff) in &slots[self.source.slot] {
             charge_rows(1);
             let mut registers = sink.scratch.registers.take();
             registers.resize(self.register_count, Datum::Null);
@@ -186,18 +174,6 @@ impl Pipeline {
             arena.reset();
         }
         Ok(())
-    }
-
-    /// Lists the large `tables` whose keys are columns of the source, with those columns.
-    fn list_prefetched_keys<'a>(&self, tables: &'a [Option<JoinTable<'a>>]) -> Vec<(&'a JoinTable<'a>, Vec<usize>)> {
-        let find_column = |key: &JoinKey| self.source.columns.get(key.left.as_column()?).copied();
-        let keys = self.stages.iter().zip(tables).filter_map(|(stage, table)| match (stage, table) {
-            (Stage::Join(join), Some(table)) if table.exceeds_cache() => {
-                Some((table, join.keys.iter().map(find_column).collect::<Option<_>>()?))
-            }
-            _ => None,
-        });
-        keys.collect()
     }
 
     fn build_tables<'a>(
@@ -213,10 +189,6 @@ impl Pipeline {
             if join.keys.is_empty() || rows.len() <= MAX_NESTED_LOOP_ROW_COUNT {
                 continue;
             }
-            if rows.len() > JoinTable::MAX_ROW_COUNT {
-                let message = format!("the input of a join has more than {} rows", JoinTable::MAX_ROW_COUNT);
-                return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-            }
             charge_rows(rows.len());
             sink.memory.charge_bytes(JoinTable::estimate_bytes(rows.len()))?;
             let mut table = JoinTable::with_capacity(rows.len());
@@ -226,9 +198,8 @@ impl Pipeline {
                 join.right.decode_row(row, &mut registers);
                 let key =
                     join.keys.iter().map(|key| key.right.evaluate_with_parameters(&registers, parameters, &arena));
-                table.push_row(table.hash_key(key)?, row, diff);
+                table.insert_row(table.hash_key(key)?, row, diff);
             }
-            table.build_buckets();
             tables.resize_with(index, || None);
             tables.push(Some(table));
         }

@@ -4,8 +4,7 @@
 //! the prefix must be depends on the data. So the plan joins a prefix of some multiple of the limit, and fails with
 //! [`PREFIX_TOO_SHORT`] if that gives too few rows and the collection has more.
 //!
-//! A `LIMIT` without `ORDER BY` works likewise, with the first input in the order of its scan, so that pages by `OFFSET`
-//! do not overlap. Over a join with a recursion, it takes a prefix of that, and so ends an endless one.
+//! A `LIMIT` without `ORDER BY` over a join with a recursion works likewise, and so ends an endless recursion.
 //! That limit can also be a `TopK` of the plan, as it is below a select list that can fail.
 
 use tidemark_expr::{
@@ -57,7 +56,7 @@ impl PrefixJoin {
                 next_id = next_id.max(id.0 + 1);
             }
         });
-        if !has_join || (!has_recursion && finishing.limit.is_none()) {
+        if !has_join || (!has_recursion && (finishing.order.is_empty() || finishing.limit.is_none())) {
             return None;
         }
         let mut is_volatile = finishing.offset.iter().chain(&finishing.limit).any(ScalarExpr::is_volatile);
@@ -94,10 +93,7 @@ impl PrefixJoin {
         let (mut join, mut order) = (plan.clone(), finishing.order.clone());
         let (is_reordered, leaf) = match finishing.order.first() {
             Some(item) => (move_source_first(&mut join, item.column), find_sorted_input(&mut join, &mut order, false)?),
-            None => match find_joined_recursion(&mut join, false) {
-                Some(recursion) => (false, recursion),
-                None => (false, find_sorted_input(&mut join, &mut [], false)?),
-            },
+            None => (false, find_joined_recursion(&mut join, false)?),
         };
         let input = std::mem::replace(leaf, RelationExpr::LocalGet { id: prefix_id, arity: leaf.get_arity() });
         // `least` and `greatest` ignore NULL, which is no limit or no offset.
@@ -107,10 +103,6 @@ impl PrefixJoin {
         let offset = call_with_constant(Function::Least, offset, MAX_ROW_COUNT);
         let row_count = ScalarExpr::new_call(resolve_integer_operator("+"), vec![limit, offset]);
         Some(Self { join, prefix_id, input, order, row_count, is_reordered, outer_plan: None })
-    }
-
-    pub fn is_ordered(&self) -> bool {
-        !self.order.is_empty()
     }
 
     pub fn is_recursive(&self) -> bool {
@@ -141,13 +133,10 @@ impl PrefixJoin {
 
     /// Returns the optimized plan that joins `factor` times as many input rows as the result needs.
     fn build_plan(&self, factor: i64) -> RelationExpr {
-        let Self { mut join, prefix_id, mut input, order, mut row_count, .. } = self.clone();
+        let Self { mut join, prefix_id, input, order, mut row_count, .. } = self.clone();
         let mut prefix_length = call_with_constant(resolve_integer_operator("*"), row_count.clone(), factor);
         [&mut row_count, &mut prefix_length].into_iter().for_each(ScalarExpr::fold);
-        if order.is_empty() && !self.is_recursive() {
-            input = wrap_in_recursion(input, LocalId(prefix_id.0 + 4), false);
-        }
-        if order.is_empty() || self.is_recursive() {
+        if self.is_recursive() {
             // The join produces its rows in the order of the result, so it can stop after `row_count` of them.
             let joined_rows = wrap_in_recursion(join, LocalId(prefix_id.0 + 3), false);
             join = build_prefix(joined_rows, Vec::new(), row_count.clone());
@@ -204,14 +193,6 @@ pub(super) fn find_prefix_length<'a>(recursion: &RelationExpr, filter: &'a Scala
     };
     let (Comparison::Lt, ordinal, length) = predicates.first()?.as_comparison()? else { return None };
     (ordinal.as_column() == Some(recursion.get_arity() - 1) && length.list_columns().is_empty()).then_some(length)
-}
-
-/// Returns whether `plan` is the result of [`build_prefix`] for a recursion.
-pub(super) fn is_numbered_prefix(plan: &RelationExpr) -> bool {
-    let RelationExpr::Project { input, .. } = plan else { return false };
-    let RelationExpr::Filter { input, predicates } = &**input else { return false };
-    matches!(**input, RelationExpr::Recursive { .. })
-        && find_prefix_length(input, &ScalarExpr::And(predicates.clone())).is_some()
 }
 
 /// Returns a recursion in `plan` whose rows a join can remove, and whose further rows can only add to the result.

@@ -7,7 +7,6 @@ use super::fetch::Fetch;
 use super::finishing::RowLimit;
 use super::lookup::FetchSummary;
 use super::pipeline::Pipeline;
-use super::projection::Projection;
 
 /// The index of an intermediate result.
 pub(super) type Slot = usize;
@@ -17,8 +16,6 @@ pub(super) type Slot = usize;
 pub(crate) struct Program {
     /// The rounds in execution order. The last one has no fetches.
     pub(super) rounds: Vec<Round>,
-    /// Replaces the last round for a single row.
-    pub(super) projection: Option<Projection>,
     pub(super) slot_count: usize,
     /// The slots that the caller fills with system relations, each with the relation's name.
     pub(super) system_slots: Vec<(Slot, String)>,
@@ -106,7 +103,7 @@ impl Program {
             working_set.add_value(&**summaries);
             let general_fetches = fetches.iter().zip(summaries).filter(|(_, summary)| !summary.is_lookup());
             general_fetches.for_each(|(fetch, _)| fetch.list_working_set(working_set));
-            for step in steps.iter().filter(|_| self.projection.is_none()) {
+            for step in steps {
                 working_set.add_value(step);
                 if let Operation::Pipeline(pipeline)
                 | Operation::Limit(pipeline, _)

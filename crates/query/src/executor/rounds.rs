@@ -126,9 +126,6 @@ impl<'a> Batch<'a> {
     async fn run_local_steps(&mut self, round_index: usize) {
         for (index, job) in self.jobs.iter_mut().enumerate().filter(|(_, job)| round_index < job.program.rounds.len()) {
             job.execution.begin_round(round_index);
-            if job.execution.try_skip_round(job.program) {
-                continue;
-            }
             let result = match try_within_quota(ROUND_QUOTA, || job.execution.run_round(job.program)) {
                 Some(result) => result,
                 None => Box::pin(job.run_on_pool()).await,
@@ -235,9 +232,9 @@ async fn run_fetches(
             if job.execution.is_filled(summary.output) {
                 continue;
             }
-            let parts = batches.as_slice().iter().take(peek_count as usize);
-            job.execution.charge_bytes(parts.map(|rows| rows.get_byte_size()).sum())?;
-            job.execution.slots[summary.output] = concatenate_batches(batches.by_ref().take(peek_count as usize));
+            let rows = concatenate_batches(batches.by_ref().take(peek_count as usize));
+            job.execution.charge_bytes(rows.get_byte_size())?;
+            job.execution.slots[summary.output] = rows;
         }
     }
     for (job_index, fetch, own_rows) in overlays {

@@ -18,9 +18,9 @@ use crate::{ReadSource, StatementContext};
 
 /// An insert of several batches, each of which leaves memory before the next is checked.
 pub(super) struct BulkInsert {
-    pub(super) file: SpillFile,
-    pub(super) writes: Vec<SpilledWrites>,
-    pub(super) keys: DuplicateFinder,
+    file: SpillFile,
+    writes: Vec<SpilledWrites>,
+    keys: DuplicateFinder,
 }
 
 impl BulkInsert {
@@ -80,7 +80,7 @@ impl Transaction {
         self.insert_rows(item, rows, &OnConflict::Fail, &[], context, source).await?;
         insert.writes.extend(self.writes.detach_entries(length)?);
         if get_table(item)?.hidden_key.is_none() {
-            insert.keys.add_rows(rows, 1, item.get_key_columns(), &mut insert.file)?;
+            insert.keys.add_rows(rows, item.get_key_columns(), &mut insert.file)?;
         }
         self.reads.get_mut().spill_keys(item.id, &mut insert.file)
     }

@@ -5,11 +5,11 @@
 use std::hash::BuildHasher;
 
 use tidemark_protocol::write::{Extent, SpillFile};
-use tidemark_repr::hash::{HashMap, RandomState};
+use tidemark_repr::hash::{HashSet, RandomState};
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Diff, Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlResult};
+use tidemark_repr::{Key, KeyPacker, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlResult};
 
-/// A billion integer keys then need about 300 MB.
+/// A billion integer keys then need about 200 MB.
 const BUCKET_COUNT: usize = 256;
 
 pub(super) struct DuplicateFinder {
@@ -23,20 +23,14 @@ impl DuplicateFinder {
         Self { hasher: RandomState::default(), buckets: vec![Vec::new(); BUCKET_COUNT] }
     }
 
-    /// Writes the `key_columns` of `rows` to `file`, each with `count`.
-    pub(super) fn add_rows(
-        &mut self,
-        rows: &[&RowRef],
-        count: Diff,
-        key_columns: &[usize],
-        file: &mut SpillFile,
-    ) -> SqlResult<()> {
+    /// Writes the `key_columns` of `rows` to `file`.
+    pub(super) fn add_rows(&mut self, rows: &[&RowRef], key_columns: &[usize], file: &mut SpillFile) -> SqlResult<()> {
         let mut batches = vec![RowBatchBuilder::new(); BUCKET_COUNT];
         let (mut row_packer, mut key_packer) = (RowPacker::new(), KeyPacker::new());
         for row in rows {
             charge_rows(1);
             let values = row_packer.pack(key_columns.iter().map(|column| row.get_datum(*column)));
-            batches[self.hasher.hash_one(key_packer.pack(values)) as usize % BUCKET_COUNT].push(values, count);
+            batches[self.hasher.hash_one(key_packer.pack(values)) as usize % BUCKET_COUNT].push(values, 1);
         }
         for (bucket, batch) in self.buckets.iter_mut().zip(&mut batches).filter(|(_, batch)| !batch.is_empty()) {
             let (row_count, bytes) = batch.finish().into_parts();
@@ -45,21 +39,17 @@ impl DuplicateFinder {
         Ok(())
     }
 
-    /// Returns the values of a key whose counts add up to more than one.
+    /// Returns the values of a key that was added twice.
     pub(super) fn find_duplicate(&self) -> SqlResult<Option<Row>> {
-        let mut counts = HashMap::<Key, Diff>::default();
+        let mut keys = HashSet::default();
         for bucket in &self.buckets {
-            let read_batch = |(row_count, extent): &(usize, Extent)| {
-                Ok(RowBatch::from_parts((*row_count, extent.read_bytes()?.into())))
-            };
-            let batches = bucket.iter().map(read_batch).collect::<SqlResult<Vec<_>>>()?;
-            let entries = || batches.iter().inspect(|batch| charge_rows(batch.len())).flatten();
-            counts.clear();
-            entries().for_each(|(values, count)| *counts.entry(Key::pack(values)).or_default() += count);
-            if counts.values().any(|count| *count > 1) {
-                return Ok(entries()
-                    .find(|(values, _)| counts[&Key::pack(*values)] > 1)
-                    .map(|(values, _)| values.to_row()));
+            keys.clear();
+            for (row_count, extent) in bucket {
+                charge_rows(*row_count);
+                let batch = RowBatch::from_parts((*row_count, extent.read_bytes()?.into()));
+                if let Some((values, _)) = batch.iter().find(|(values, _)| !keys.insert(Key::pack(*values))) {
+                    return Ok(Some(values.to_row()));
+                }
             }
         }
         Ok(None)

@@ -16,7 +16,7 @@ mod own_index;
 mod read_set;
 mod streamed_mutation;
 mod streamed_reads;
-pub(crate) mod table_writer;
+mod table_writer;
 
 pub use streamed_reads::Streamability;
 
@@ -95,9 +95,6 @@ impl Transaction {
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> SqlResult<Vec<Row>> {
-        if query.needs_statistics() {
-            Box::pin(query.plan_with_statistics(context.catalog, source.as_cluster())).await;
-        }
         let rows = self.run_query(query, context, source).await;
         self.record_visible_keys(query, &rows);
         if let Some(plan) = query.clock_plan.as_ref().filter(|_| self.is_recording()) {
@@ -153,13 +150,6 @@ impl Transaction {
         context: &StatementContext<'_>,
         source: &impl ReadSource,
     ) -> Vec<SqlResult<Vec<Row>>> {
-        for query in queries {
-            if let Ok((query, _)) = query
-                && query.needs_statistics()
-            {
-                Box::pin(query.plan_with_statistics(context.catalog, source.as_cluster())).await;
-            }
-        }
         let merged_source = &WrittenViewSource::new(source, self);
         let mut results = Vec::with_capacity(queries.len());
         while results.len() < queries.len() && results.last().is_none_or(Result::is_ok) {

@@ -14,7 +14,8 @@ use tidemark_protocol::peek::Peek;
 use tidemark_repr::hash::{HashMap, HashSet};
 use tidemark_repr::work::{charge_rows, sort_with_charges};
 use tidemark_repr::{
-    Arena, Datum, DatumBuffer, Key, KeyPacker, Row, RowRef, SqlError, SqlResult, SqlState, compute_partition,
+    Arena, Datum, DatumBuffer, Key, KeyPacker, PartitionId, Row, RowRef, SqlError, SqlResult, SqlState,
+    compute_partition,
 };
 use tidemark_sql::plan::{DeletePlan, InsertPlan, OnConflict, UpdatePlan};
 use tidemark_store::Selection;
@@ -79,16 +80,8 @@ impl PreparedMutation {
     }
 
     /// Plans a `DELETE`.
-    pub fn new_delete(mut plan: DeletePlan, catalog: &Catalog, user: &str) -> SqlResult<Self> {
-        let (table, arity) = (get_table(&plan.table)?, plan.selection.get_arity());
-        // A full worker has memory for the keys of many more rows than it could return whole.
-        let is_required =
-            |column: &usize| table.key_columns.contains(column) || table.partition_columns.contains(column);
-        if plan.returning.is_empty() {
-            let columns = (0..arity).map(|column| Some(column).filter(is_required).unwrap_or(arity)).collect();
-            plan.selection = plan.selection.map(vec![ScalarExpr::new_null()]).project(columns);
-        }
-        let finishing = Finishing::new_identity(arity);
+    pub fn new_delete(plan: DeletePlan, catalog: &Catalog, user: &str) -> SqlResult<Self> {
+        let finishing = Finishing::new_identity(plan.selection.get_arity());
         Self::new(plan.table, MutationKind::Delete, plan.selection, finishing, plan.returning, catalog, user)
     }
 
@@ -126,8 +119,7 @@ impl PreparedMutation {
 
     /// Returns whether the statement can write the rows of its query a batch at a time.
     pub(super) fn accepts_batches(&self) -> bool {
-        self.returning.is_empty()
-            && matches!(self.kind, MutationKind::Insert(OnConflict::Fail) | MutationKind::Update | MutationKind::Delete)
+        self.returning.is_empty() && matches!(self.kind, MutationKind::Insert(OnConflict::Fail) | MutationKind::Delete)
     }
 
     /// Returns the table that the statement writes.
@@ -191,10 +183,6 @@ impl Transaction {
         self.reads.lock().target_tables.insert(item.id);
         match rows {
             SelectedRows::Whole(rows) => self.write_rows(mutation, rows, context, source).await,
-            SelectedRows::Streamed(mut stream) if matches!(mutation.kind, MutationKind::Update) => {
-                let row_count = Box::pin(self.update_streamed_rows(item, &mut stream, context, source)).await?;
-                Ok(MutationResult { row_count, returning: Vec::new() })
-            }
             SelectedRows::Streamed(mut stream) => {
                 Box::pin(self.write_stream(mutation, &mut stream, context, source)).await
             }
@@ -407,7 +395,7 @@ fn build_key_peeks(
         keys.dedup();
         key_count += keys.len();
         peeks.extend(keys.chunks(MAX_KEYS_PER_PEEK).map(|keys| Peek {
-            partition: item.get_partition(index),
+            partition: PartitionId::new(item.id, index),
             unchanged_since: None,
             selection: Selection::Keys { columns: table.key_columns.as_slice().into(), keys: keys.into() },
             plan: None,

@@ -107,7 +107,7 @@ impl ReadSet {
     /// Records all rows of the table `item`.
     fn add_table(&mut self, item: &Item) {
         for index in 0..item.get_partition_count() {
-            mark_whole(self.get_partition_mut(item.get_partition(index)));
+            mark_whole(self.get_partition_mut(PartitionId::new(item.id, index)));
         }
     }
 
@@ -146,7 +146,9 @@ impl ReadSet {
         }
         let views = std::mem::take(&mut self.views);
         for collection in views.into_iter().flat_map(|view| catalog.list_base_tables(view)) {
-            catalog.get_item(collection).into_iter().for_each(|item| self.add_table(item));
+            for index in 0..catalog.get_item(collection).map_or(1, |item| item.get_partition_count()) {
+                mark_whole(self.get_partition_mut(PartitionId::new(collection, index)));
+            }
         }
         for reads in self.tables.values_mut() {
             reads.keys.sort_unstable();

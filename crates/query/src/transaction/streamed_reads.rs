@@ -1,12 +1,12 @@
 //! Starts queries whose rows are computed after their statement has returned.
 //!
-//! Such a query cannot see its transaction any more. So it starts only while that has not changed its inputs, and records at once
+//! Such a query cannot see its transaction any more. So it starts only while that has no changes, and records at once
 //! everything that it may read.
 
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
-use tidemark_repr::{CollectionId, SqlError, SqlResult};
+use tidemark_repr::{SqlError, SqlResult};
 
 use super::Transaction;
 use crate::executor::QueryStream;
@@ -27,24 +27,11 @@ pub enum Streamability {
 }
 
 impl Transaction {
-    /// Returns whether [`Self::stream_query`] accepts `query` now, whatever the catalog is.
+    /// Returns whether [`Self::stream_query`] accepts `query` now.
     pub fn get_streamability(&self, query: &PreparedQuery) -> Streamability {
-        if self.has_uncommitted_changes() { Streamability::None } else { self.get_plan_streamability(query) }
-    }
-
-    /// Returns whether it does so with `catalog`, which has the transaction's DDL.
-    pub(super) fn get_streamability_in(&self, query: &PreparedQuery, catalog: &Catalog) -> Streamability {
-        let is_changed = |id: &CollectionId| {
-            self.has_defined(catalog, *id)
-                || catalog.list_base_tables(*id).into_iter().any(|table| self.writes.has_table(table))
-        };
-        let has_changed_input = self.has_uncommitted_changes() && query.get_collections().iter().any(is_changed);
-        if has_changed_input { Streamability::None } else { self.get_plan_streamability(query) }
-    }
-
-    fn get_plan_streamability(&self, query: &PreparedQuery) -> Streamability {
         match &query.stream_plan {
             None => Streamability::None,
+            Some(_) if self.has_uncommitted_changes() => Streamability::None,
             // The validation of a clock read needs the whole result.
             Some(_) if query.clock_plan.is_some() && self.is_recording() => Streamability::None,
             Some(plan) if plan.is_cheap && query.gated_plan.is_none() => {
@@ -68,8 +55,7 @@ impl Transaction {
         (source, catalog): (&ClusterSource, &Arc<Catalog>),
         max_page_bytes: usize,
     ) -> SqlResult<QueryStream> {
-        let plan =
-            query.stream_plan.as_ref().filter(|_| self.get_streamability_in(query, catalog) != Streamability::None);
+        let plan = query.stream_plan.as_ref().filter(|_| self.get_streamability(query) != Streamability::None);
         let plan = plan.ok_or_else(|| SqlError::internal("the query cannot be streamed"))?;
         self.start_query(query, catalog)?;
         let is_recording = self.begin_reads();

@@ -7,7 +7,8 @@ use tidemark_expr::ScalarExpr;
 use tidemark_protocol::write::{DELETE, PartitionWrites, UPSERT};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{
-    Arena, Datum, Diff, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState, compute_partition,
+    Arena, Datum, Diff, PartitionId, RowBatchBuilder, RowPacker, RowRef, SqlError, SqlResult, SqlState,
+    compute_partition,
 };
 
 use crate::StatementContext;
@@ -118,7 +119,7 @@ impl<'a> TableWriter<'a> {
     pub(super) fn into_partition_writes(self) -> Vec<PartitionWrites> {
         let written = (0..).zip(self.partitions).filter(|(_, changes)| !changes.is_empty());
         let build = |(index, mut changes): (u32, RowBatchBuilder)| PartitionWrites {
-            partition: self.item.get_partition(index),
+            partition: PartitionId::new(self.item.id, index),
             key_columns: self.table.key_columns.clone(),
             changes: changes.finish(),
             kept_columns: Vec::new(),
@@ -164,7 +165,7 @@ pub(super) fn generate_hidden_key() -> Datum<'static> {
     Datum::Uuid(rand::random())
 }
 
-pub(crate) fn describe_values<'a>(datums: impl Iterator<Item = Datum<'a>>) -> String {
+fn describe_values<'a>(datums: impl Iterator<Item = Datum<'a>>) -> String {
     let describe = |datum: Datum<'_>| match datum {
         Datum::Null => "null".to_owned(),
         _ => datum.to_string().chars().take(MAX_DETAIL_VALUE_LENGTH).collect(),

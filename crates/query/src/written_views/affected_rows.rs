@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidemark_catalog::Catalog;
 use tidemark_expr::{Comparison, Mfp, RelationExpr, ScalarExpr};
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
-use tidemark_repr::{CollectionId, Row, SqlError, SqlResult};
+use tidemark_repr::{CollectionId, PartitionId, Row, SqlError, SqlResult};
 use tidemark_sql::optimizer::scalar::Constraint;
 use tidemark_sql::optimizer::{can_plan_fail, copies_stored_column, optimize};
 use tidemark_store::Selection;
@@ -110,7 +110,7 @@ impl<S: ReadSource> WrittenViewSource<'_, S> {
         let mfp = Mfp::new(definition.columns.len()).with_padding(definition.padding.clone()).project([column]);
         let plan = Arc::new(PeekPlan { mfp, reduction: Reduction::None });
         let build_peek = |index| Peek {
-            partition: item.get_partition(index),
+            partition: PartitionId::new(table, index),
             unchanged_since: None,
             selection: selection.clone(),
             plan: Some(plan.clone()),

@@ -10,7 +10,7 @@
 //! has the errors of each view that it reads, even if a join needs none of that view's rows.
 
 mod affected_rows;
-pub(crate) mod source_errors;
+mod source_errors;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -125,14 +125,11 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
         let (mut pending, mut visited, mut stored_views) = (vec![view], BTreeSet::from([view]), Vec::new());
         while let Some(reader) = pending.pop() {
             let is_view = |id: &CollectionId| find_definition(catalog, *id).is_some();
-            let Some(reading_view) = catalog.get_item(reader).and_then(|item| item.as_materialized_view()) else {
-                continue;
-            };
-            let definition = &reading_view.plan;
+            let Some(definition) = find_definition(catalog, reader) else { continue };
             if self.checked_views.lock().contains(&reader) {
                 continue;
             }
-            self.check_written_rows(context, reading_view).await?;
+            self.check_written_rows(context, definition).await?;
             if !definition.list_collections().iter().any(is_view) {
                 continue;
             }

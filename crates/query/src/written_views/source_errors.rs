@@ -5,13 +5,12 @@
 
 use std::collections::HashMap;
 
-use tidemark_catalog::{Catalog, MaterializedView};
 use tidemark_dataflow::{Dataflow, Source};
 use tidemark_expr::clock::uses_mz_now;
 use tidemark_expr::{LocalId, Mfp, MfpEvaluator, RelationExpr, ScalarExpr};
 use tidemark_repr::SqlResult;
 use tidemark_repr::work::charge_rows;
-use tidemark_sql::optimizer::{can_plan_fail, plan_view};
+use tidemark_sql::optimizer::{can_plan_fail, optimize_dataflow};
 
 use super::WrittenViewSource;
 use crate::executor::run_dataflow_on_pool;
@@ -91,24 +90,13 @@ fn list_fallible_operands(plan: &RelationExpr, input_index: usize) -> Vec<Scalar
     operands
 }
 
-/// Returns what the dataflow of `view` evaluates on single rows of its inputs, and can fail.
-pub(crate) fn list_fallible_sources(view: &MaterializedView, catalog: &Catalog) -> SqlResult<Vec<Source>> {
-    let plan = plan_view(view, catalog);
-    let (mut sources, mut search) = (Dataflow::new(&plan)?.get_sources().to_vec(), OperandSearch::default());
-    search.list_paths(&plan);
-    sources.extend(search.operands);
-    sources.retain(|source| source.mfp.list_scalars().any(ScalarExpr::can_fail));
-    Ok(sources)
-}
-
 impl<S: ReadSource> WrittenViewSource<'_, S> {
-    /// Fails if a filter, a map, a key or an argument that `view` applies directly to a table fails for a written row.
+    /// Fails if a filter, a map, a key or an argument that `definition` applies directly to a table fails for a written row.
     pub(super) async fn check_written_rows(
         &self,
         context: &StatementContext<'_>,
-        view: &MaterializedView,
+        definition: &RelationExpr,
     ) -> SqlResult<()> {
-        let definition = &view.plan;
         let mut has_join = false;
         definition
             .visit(&mut |plan| has_join |= matches!(plan, RelationExpr::Join { .. } | RelationExpr::BinaryJoin { .. }));
@@ -118,8 +106,11 @@ impl<S: ReadSource> WrittenViewSource<'_, S> {
         {
             return Ok(());
         }
-        for source in list_fallible_sources(view, context.catalog)? {
-            if !self.has_written_any([source.collection]) {
+        let plan = optimize_dataflow(definition.clone(), context.catalog);
+        let (sources, mut search) = (Dataflow::new(&plan)?.get_sources().to_vec(), OperandSearch::default());
+        search.list_paths(&plan);
+        for source in sources.into_iter().chain(search.operands) {
+            if !self.has_written_any([source.collection]) || !source.mfp.list_scalars().any(ScalarExpr::can_fail) {
                 continue;
             }
             let table = context.catalog.require_item(source.collection)?;

@@ -28,13 +28,6 @@ async fn common_conditions_and_orders_need_no_scan() {
         "SELECT * FROM t WHERE (a, b) > (1, 2)",
         &format!("SELECT * FROM t WHERE (a, b) IN ({long_list})"),
         "SELECT count(*) FROM t WHERE a = 1 OR c = 2",
-        "SELECT * FROM t WHERE (a = 1 AND 10 / b > 2) OR c = 2",
-        "SELECT * FROM t WHERE a = 1 OR (b = 1 AND (c = 2 OR id = 3))",
-        &format!("SELECT * FROM t WHERE a = 1{}", String::from_iter((0..40).map(|value| format!(" OR c = {value}")))),
-        "SELECT * FROM u JOIN t ON t.a = u.x OR t.c = u.y WHERE u.id = 2",
-        "SELECT * FROM u JOIN t ON t.id = ANY (ARRAY[u.x] || u.y) WHERE u.id = 2",
-        "SELECT * FROM t WHERE c IN (SELECT y FROM u WHERE x = $1)",
-        "SELECT * FROM u JOIN t ON u.id = a WHERE t.id IN (SELECT id FROM t ORDER BY c LIMIT 5)",
         "SELECT * FROM t WHERE code LIKE 'ab%'",
         "SELECT * FROM t WHERE code LIKE $1",
         "SELECT * FROM t WHERE id < 5 OR id BETWEEN 20 AND 30",
@@ -172,11 +165,4 @@ async fn own_writes_are_found_by_every_index() {
             assert_eq!(own_rows, database.run_statement(sql).await, "{sql}");
         }
     }
-}
-
-#[tokio::test]
-async fn a_match_of_exists_suppresses_the_error_of_another_array() {
-    let mut database = Database::new(SCHEMA).await;
-    let sql = "SELECT id FROM t WHERE id < 2 AND EXISTS (SELECT FROM u WHERE t.id = ANY (ARRAY[u.y] || 1 / u.y))";
-    assert_eq!(database.run_statement(sql).await, ["1"]);
 }

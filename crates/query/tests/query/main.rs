@@ -4,6 +4,5 @@ mod database;
 mod hidden_rows;
 mod indexes;
 mod limits;
-mod maintenance_work;
 mod plans;
 mod transactions;

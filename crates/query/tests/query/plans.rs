@@ -46,8 +46,6 @@ const CASES: &[Case] = &[
         &["60"],
         &[(1, 2), (1, 0), (1, 64), (1, 3)],
     ),
-    // Without an order, the prefix is in the order of the scan.
-    ("SELECT 1 FROM scans JOIN shipments ON shipment = id LIMIT 2", &["1", "1"], &[(1, 4), (2, 2)]),
     // The parameter reaches every input, also through outer joins, so one round trip suffices.
     (
         "SELECT s.weight, c.name, x.dock FROM shipments s LEFT JOIN carriers c ON c.id = s.id

@@ -13,15 +13,13 @@ use std::cell::Cell;
 
 use mimalloc::MiMalloc;
 
-use crate::prefetch::prefetch_range;
-
 /// The alignment of all classes, and the least distance between two.
 const CLASS_STEP_BYTES: usize = 16;
 pub(super) const MAX_CLASS_BYTES: usize = 16 << 10;
 const CLASS_COUNT: usize = find_class(MAX_CLASS_BYTES).0 + 1;
 /// A stack has at most this size and [`MAX_STACK_LENGTH`] blocks, because each block keeps its page resident.
 const MAX_STACK_BYTES: usize = 32 << 10;
-const MAX_STACK_LENGTH: usize = 62;
+const MAX_STACK_LENGTH: usize = 128;
 
 /// Returns the index and the size of the class of `size` bytes. Like mimalloc's, the classes above 128 bytes divide each
 /// doubling into four, so the rounding wastes no further memory.
@@ -43,17 +41,16 @@ fn round_layout(layout: Layout) -> (Option<usize>, Layout) {
     (Some(class), unsafe { Layout::from_size_align_unchecked(size, CLASS_STEP_BYTES) })
 }
 
-/// Free blocks of one class. A linked list would make each allocation wait for its block, which is in the cache of another
-/// core after the thread has slept.
-#[repr(C, align(64))]
+/// Free blocks of one class. Each starts with the address of the next.
 struct BlockStack {
-    length: Cell<usize>,
-    max_length: Cell<usize>,
-    blocks: [Cell<*mut u8>; MAX_STACK_LENGTH],
+    top: Cell<*mut u8>,
+    /// The number of further blocks that it may take.
+    spare_length: Cell<usize>,
 }
 
 thread_local! {
-    static STACKS: [BlockStack; CLASS_COUNT] = const { [const { BlockStack::new() }; CLASS_COUNT] };
+    static STACKS: [BlockStack; CLASS_COUNT] =
+        const { [const { BlockStack { top: Cell::new(std::ptr::null_mut()), spare_length: Cell::new(0) } }; CLASS_COUNT] };
     static IS_ENABLED: Cell<bool> = const { Cell::new(false) };
     /// The blocks that full stacks have refused in the current [`BlockCacheScope`].
     static OVERFLOW_COUNT: Cell<usize> = const { Cell::new(0) };
@@ -61,16 +58,12 @@ thread_local! {
 }
 
 impl BlockStack {
-    /// Creates a stack that takes no block.
-    const fn new() -> Self {
-        let blocks = [const { Cell::new(std::ptr::null_mut()) }; MAX_STACK_LENGTH];
-        Self { length: Cell::new(0), max_length: Cell::new(0), blocks }
-    }
-
     #[inline(always)]
     fn pop_block(&self) -> Option<*mut u8> {
-        let block = self.blocks.get(self.length.get().wrapping_sub(1))?.get();
-        self.length.set(self.length.get() - 1);
+        let block = Some(self.top.get()).filter(|block| !block.is_null())?;
+        // SAFETY: the stack owns the block, and `try_push_block` has written this address.
+        self.top.set(unsafe { block.cast::<*mut u8>().read() });
+        self.spare_length.set(self.spare_length.get() + 1);
         Some(block)
     }
 
@@ -79,10 +72,10 @@ impl BlockStack {
     /// The caller must own `block`, which must have the stack's class.
     #[inline(always)]
     unsafe fn try_push_block(&self, block: *mut u8) -> bool {
-        let length = self.length.get();
-        let Some(top) = self.blocks.get(length).filter(|_| length < self.max_length.get()) else { return false };
-        top.set(block);
-        self.length.set(length + 1);
+        let Some(spare_length) = self.spare_length.get().checked_sub(1) else { return false };
+        self.spare_length.set(spare_length);
+        // SAFETY: the size and the alignment of every class suffice for an address.
+        unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
         true
     }
 }
@@ -100,7 +93,9 @@ impl ExitHandler {
     }
 
     fn open_stacks() -> Self {
-        Self::visit_stacks(|stack, layout| stack.max_length.set(MAX_STACK_LENGTH.min(MAX_STACK_BYTES / layout.size())));
+        Self::visit_stacks(|stack, layout| {
+            stack.spare_length.set(MAX_STACK_LENGTH.min(MAX_STACK_BYTES / layout.size()))
+        });
         Self
     }
 
@@ -115,7 +110,7 @@ impl ExitHandler {
 impl Drop for ExitHandler {
     fn drop(&mut self) {
         Self::free_blocks();
-        Self::visit_stacks(|stack, _| stack.max_length.set(0));
+        Self::visit_stacks(|stack, _| stack.spare_length.set(0));
     }
 }
 
@@ -147,7 +142,7 @@ impl Drop for BlockCacheScope {
     #[inline]
     fn drop(&mut self) {
         IS_ENABLED.set(self.was_enabled);
-        if !self.was_enabled && OVERFLOW_COUNT.replace(0) > 8 * MAX_STACK_LENGTH {
+        if !self.was_enabled && OVERFLOW_COUNT.replace(0) > 4 * MAX_STACK_LENGTH {
             ExitHandler::free_blocks();
         }
     }
@@ -163,15 +158,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
         let (class, layout) = round_layout(layout);
         let block =
             class.filter(|_| IS_ENABLED.get()).and_then(|class| STACKS.with(|stacks| stacks[class].pop_block()));
-        block.unwrap_or_else(|| {
-            let block = unsafe { MiMalloc.alloc(layout) };
-            if class.is_some() && !block.is_null() {
-                // mimalloc leaves the address of its next free block in the first word, and reads that block when it
-                // allocates it. A prefetch of any other value is harmless.
-                prefetch_range(unsafe { block.cast::<usize>().read_volatile() }, size_of::<usize>());
-            }
-            block
-        })
+        block.unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
     }
 
     #[inline(always)]
@@ -232,7 +219,7 @@ mod tests {
             });
             assert_eq!(addresses[0], addresses[1]);
             drop(foreign_blocks);
-            assert_eq!(STACKS.with(|stacks| stacks[find_class(48).0].length.get()), MAX_STACK_LENGTH);
+            assert_eq!(STACKS.with(|stacks| stacks[find_class(48).0].spare_length.get()), 0);
             let mut values = Vec::new();
             for value in 0..MAX_CLASS_BYTES {
                 values.reserve_exact(1);

@@ -25,13 +25,9 @@ mod allocator;
 mod block_cache;
 mod pool;
 mod reservation;
-mod value_claims;
 
 pub use account::{MemoryAccount, MemoryKind, MemoryUsage, NodeMemory, NodeScope};
-pub use allocator::{
-    ALLOCATION_TAG_BYTES, AccountScope, get_thread_net_bytes, measure_retained_bytes, release_free_memory,
-};
+pub use allocator::{ALLOCATION_TAG_BYTES, AccountScope, measure_retained_bytes, release_free_memory};
 pub use block_cache::{BlockCacheScope, enable_block_cache};
 pub use pool::{MemoryClass, MemoryPart, MemoryPool};
 pub use reservation::{MemoryReservation, SMALL_RESERVATION_BYTES};
-pub(crate) use value_claims::{ClaimStatus, ValueClaim};

@@ -13,11 +13,8 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use parking_lot::Mutex;
-
 use super::NodeMemory;
 use super::allocator::get_allocated_bytes;
-use super::value_claims::ValueClaims;
 use crate::{SqlError, SqlResult, SqlState};
 
 /// A step covers what is allocated until a reaction takes effect, which does not grow with the limit.
@@ -67,8 +64,6 @@ pub enum MemoryPart {
     Scans,
     /// What one connection has not sent yet.
     SendQueue,
-    /// The large answers of workers that are arriving.
-    Answers,
     /// The input snapshots of views that are built together.
     Snapshots,
     /// The chunks of large timestamps that views have received.
@@ -91,7 +86,7 @@ impl MemoryPart {
         let divisor = match self {
             Self::Statements => 3,
             Self::Scans | Self::SpillBacklog | Self::Copies => 4,
-            Self::Snapshots | Self::Chunks | Self::Answers => 8,
+            Self::Snapshots | Self::Chunks => 8,
             Self::SendQueue | Self::DelayedWrites | Self::Plans => 16,
             Self::LogCache => 32,
         };
@@ -122,7 +117,6 @@ pub struct MemoryPool {
     pub(super) statement_limit_bytes: AtomicUsize,
     /// The sum of all [reservations](super::MemoryReservation).
     pub(super) statement_bytes: AtomicUsize,
-    pub(super) value_claims: Mutex<ValueClaims>,
 }
 
 impl MemoryPool {
@@ -134,7 +128,6 @@ impl MemoryPool {
             overhead_bytes: AtomicUsize::new(0),
             statement_limit_bytes: AtomicUsize::new(UNLIMITED_BYTES),
             statement_bytes: AtomicUsize::new(0),
-            value_claims: Mutex::new(ValueClaims::new()),
         }
     }
 
@@ -214,7 +207,7 @@ impl MemoryPool {
 
     /// The error omits the usage, which would reveal the size of other users' rows.
     #[cold]
-    pub(crate) fn build_exhaustion_error(&self) -> SqlError {
+    fn build_exhaustion_error(&self) -> SqlError {
         SqlError::new(SqlState::OUT_OF_MEMORY, format!("{EXHAUSTION_MESSAGE}={}", self.get_limit_bytes()))
             .with_detail("tidemark.memory lists what each node holds.")
             .with_hint("Retry later, process fewer rows, or add memory.")

@@ -13,7 +13,6 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tidemark_repr::memory::BlockCacheScope;
 use tidemark_repr::work::{self, QUOTA, Supervisor, Work};
 
 use super::slots::{Assignment, SlotSet};
@@ -123,7 +122,6 @@ impl Worker {
     fn run_poll(self: &Rc<Self>, runnable: Runnable) {
         self.task.replace(Some(runnable.metadata().clone()));
         self.stopwatch.restart();
-        let _block_cache = (self.priority.get() == Priority::Foreground).then(BlockCacheScope::enter);
         // A task catches its own unwinding.
         let (_, used_work) = work::run_supervised(self.clone(), || runnable.run());
         self.record_usage(used_work + POLL_WORK);
@@ -183,10 +181,6 @@ impl Supervisor for Worker {
         self.get_slots().release_slot();
         scopeguard::defer!(self.get_slots().acquire_slot());
         wait();
-    }
-
-    fn sleep(&self, duration: Duration) {
-        self.run_blocking(&mut || thread::sleep(duration));
     }
 
     fn is_foreground(&self) -> bool {

@@ -5,7 +5,6 @@
 //! a protocol version and a `postcard` message; an empty frame is a heartbeat. Messages of one connection arrive in order,
 //! and a connection that loses a message is closed.
 
-mod answer_budget;
 mod handshake;
 mod network;
 mod receive_buffer;
@@ -91,10 +90,6 @@ pub enum Service {
     PagedPeek,
     /// The memory that an ingest worker sets aside for the writes that another one admits.
     MemoryGrant,
-    /// Copies of the rows and the operator state of views.
-    ViewState,
-    /// The measurements of the operators of a view.
-    ViewProfile,
 }
 
 /// A failure of a connection or of a request.

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::marker::PhantomData;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -17,7 +17,6 @@ use super::handshake::{Admission, Answer, Endpoint, format_results_version};
 use super::sender::Outbox;
 use super::{Message, NodeCredentials, Receiver, RpcError, Sender, Service};
 use crate::DeploymentIdentity;
-use crate::local_socket::{self, LocalListener};
 use crate::net::{ReadHalf, TcpListener, TcpStream, WriteHalf, split_stream};
 use crate::timing::{CALL_TIMEOUT, WARNING_INTERVAL};
 
@@ -74,13 +73,6 @@ struct Socket {
     writer: WriteHalf,
 }
 
-/// A connection before its handshakes.
-enum AcceptedStream {
-    Tcp(TcpStream),
-    /// A [Unix socket](local_socket) whose peer has this process's user.
-    Local(Socket),
-}
-
 impl Socket {
     fn from_tcp(stream: TcpStream) -> Self {
         let (reader, writer) = stream.into_split();
@@ -109,7 +101,7 @@ impl Socket {
         let sent_bytes = metrics::counter!("tidemark_rpc_sent_bytes_total", &labels);
         let outbox = Arc::new(Outbox::new(self.writer, version, sent_bytes));
         let received_bytes = metrics::counter!("tidemark_rpc_received_bytes_total", &labels);
-        (Sender::spawn(outbox.clone()), Receiver::new(outbox, self.reader, received_bytes, service))
+        (Sender::spawn(outbox.clone()), Receiver::new(outbox, self.reader, received_bytes))
     }
 }
 
@@ -156,17 +148,15 @@ impl Network {
         let listener =
             TcpListener::bind(config.listen_address, ACCEPT_BACKLOG as u32, |socket| socket.set_nodelay(true));
         let listener = listener.with_context(|| format!("cannot listen on {}", config.listen_address))?;
-        let bound_address = listener.local_addr()?;
-        let local_listener =
-            if config.credentials.is_none() { LocalListener::bind(bound_address) } else { LocalListener::default() };
+        let bound_address = listener.local_addr()?.to_string();
         Ok(Self(Arc::new_cyclic(|state| NetworkState {
-            address: config.advertised_address.clone().unwrap_or(bound_address.to_string()),
+            address: config.advertised_address.clone().unwrap_or(bound_address),
             config,
             identity: OnceLock::new(),
             known_epochs: watch::Sender::default(),
             services: Mutex::default(),
             refusal_logged_at: Mutex::default(),
-            accept_task: crate::spawn(accept_connections(listener, local_listener, state.clone())).abort_handle(),
+            accept_task: crate::spawn(accept_connections(listener, state.clone())).abort_handle(),
         })))
     }
 
@@ -212,16 +202,10 @@ impl Network {
         }
     }
 
-    async fn open_socket(&self, address: &str) -> anyhow::Result<Socket> {
+    async fn dial(&self, address: &str, service: Service) -> anyhow::Result<AdmittedSocket> {
         let config = &self.0.config;
-        if config.credentials.is_none()
-            && config.listen_address.ip() == Ipv4Addr::LOCALHOST
-            && let Some((reader, writer)) = local_socket::try_connect(address).await
-        {
-            return Ok(Socket { reader, writer });
-        }
         let stream = TcpStream::connect(address, config.listen_address.ip()).await?;
-        Ok(match &config.credentials {
+        let mut socket = match &config.credentials {
             Some(credentials) => {
                 let server_name = NodeCredentials::SERVER_NAME.try_into()?;
                 Socket::from_tls(credentials.connector.connect(server_name, stream).await?)
@@ -233,11 +217,7 @@ impl Network {
                     .inspect_err(|error| self.0.log_refusal(address, &format!("{error:#}")))?;
                 Socket::from_tcp(stream)
             }
-        })
-    }
-
-    async fn dial(&self, address: &str, service: Service) -> anyhow::Result<AdmittedSocket> {
-        let mut socket = self.open_socket(address).await?;
+        };
         socket.write_handshake(&self.0.build_endpoint().encode_hello(service)?).await?;
         match postcard::from_bytes::<Answer>(&socket.read_handshake().await?)? {
             Ok(Admission::Accepted { version }) => Ok((socket, version)),
@@ -285,14 +265,10 @@ impl NetworkState {
         }
     }
 
-    async fn accept_connection(&self, stream: AcceptedStream) -> anyhow::Result<()> {
-        let (authentication, mut socket) = match (stream, &self.config.credentials) {
-            (AcceptedStream::Tcp(stream), Some(credentials)) => {
-                (Ok(()), Socket::from_tls(credentials.acceptor.accept(stream).await?))
-            }
-            (AcceptedStream::Tcp(stream), None) => (stream.check_peer_user(), Socket::from_tcp(stream)),
-            (AcceptedStream::Local(socket), None) => (Ok(()), socket),
-            (AcceptedStream::Local(_), Some(_)) => unreachable!("a node with credentials has no Unix socket"),
+    async fn accept_connection(&self, stream: TcpStream) -> anyhow::Result<()> {
+        let (authentication, mut socket) = match &self.config.credentials {
+            Some(credentials) => (Ok(()), Socket::from_tls(credentials.acceptor.accept(stream).await?)),
+            None => (stream.check_peer_user(), Socket::from_tcp(stream)),
         };
         let (peer, service_index) = Endpoint::decode_hello(&socket.read_handshake().await?)?;
         let admission = match authentication {
@@ -319,17 +295,10 @@ impl NetworkState {
     }
 }
 
-async fn accept_connections(listener: TcpListener, local_listener: LocalListener, state: Weak<NetworkState>) {
+async fn accept_connections(listener: TcpListener, state: Weak<NetworkState>) {
     let handshakes = Arc::new(tokio::sync::Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
     loop {
-        let accepted = tokio::select! {
-            biased;
-            result = listener.accept() => result.map(|(stream, peer)| (AcceptedStream::Tcp(stream), Some(peer))),
-            result = local_listener.accept() => {
-                result.map(|(reader, writer)| (AcceptedStream::Local(Socket { reader, writer }), None))
-            }
-        };
-        let (stream, peer) = match accepted {
+        let (stream, peer) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -344,7 +313,7 @@ async fn accept_connections(listener: TcpListener, local_listener: LocalListener
             let _permit = permit;
             let handshake = state.accept_connection(stream);
             if let Ok(Err(error)) = tokio::time::timeout(CALL_TIMEOUT, handshake).await {
-                tracing::debug!(?peer, "handshake failed: {error:#}");
+                tracing::debug!(%peer, "handshake failed: {error:#}");
             }
         });
     }

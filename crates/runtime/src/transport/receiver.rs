@@ -6,13 +6,11 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Interval, MissedTickBehavior};
 
-use super::answer_budget::{SMALL_ANSWER_BYTES, acquire_answer_bytes};
 use super::receive_buffer::ReceiveBuffer;
 use super::sender::Outbox;
-use super::{MAX_FRAME_BYTES, RpcError, Service};
+use super::{MAX_FRAME_BYTES, RpcError};
 use crate::timing::BACKGROUND_INTERVAL;
 
 /// The connection fails after this many consecutive checks without a byte. Counting checks instead
@@ -24,10 +22,6 @@ const MAX_SILENT_CHECKS: u32 = 5;
 pub struct Receiver<T> {
     stream: Box<dyn AsyncRead + Unpin + Send + Sync>,
     buffer: ReceiveBuffer,
-    /// Whether large frames need a share of the budget for answers. The other services have their own flow control.
-    is_budgeted: bool,
-    /// The share of the frame that is arriving.
-    frame_permit: Option<OwnedSemaphorePermit>,
     received_bytes: metrics::Counter,
     outbox: Arc<Outbox>,
     closed: Pin<Box<dyn Future<Output = ()> + Send + Sync>>,
@@ -42,7 +36,6 @@ impl<T: DeserializeOwned> Receiver<T> {
         outbox: Arc<Outbox>,
         stream: Box<dyn AsyncRead + Unpin + Send + Sync>,
         received_bytes: metrics::Counter,
-        service: Service,
     ) -> Self {
         let mut silence_check = tokio::time::interval(BACKGROUND_INTERVAL);
         silence_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -50,8 +43,6 @@ impl<T: DeserializeOwned> Receiver<T> {
         Self {
             stream,
             buffer: ReceiveBuffer::default(),
-            is_budgeted: matches!(service, Service::Peek | Service::Scan),
-            frame_permit: None,
             received_bytes,
             outbox,
             closed: Box::pin(async move { watched.wait_until_closed().await }),
@@ -67,12 +58,6 @@ impl<T: DeserializeOwned> Receiver<T> {
         loop {
             if let Some(message) = self.try_receive()? {
                 return Ok(message);
-            }
-            if let Some(length) = self.buffer.get_frame_length().filter(|length| *length > SMALL_ANSWER_BYTES)
-                && self.is_budgeted
-                && self.frame_permit.is_none()
-            {
-                self.frame_permit = Some(Box::pin(acquire_answer_bytes(length)).await);
             }
             let cause = tokio::select! {
                 biased;
@@ -111,7 +96,6 @@ impl<T: DeserializeOwned> Receiver<T> {
             if !self.buffer.has_frame(length) {
                 break;
             }
-            self.frame_permit = None;
             match self.buffer.decode_frame(length) {
                 Ok(None) => {}
                 Ok(message) => return Ok(message),
@@ -127,7 +111,6 @@ impl<T: DeserializeOwned> Receiver<T> {
 
     fn record_failure(&mut self, cause: String) -> RpcError {
         self.outbox.close();
-        self.frame_permit = None;
         self.failure.insert(RpcError::Disconnected(cause)).clone()
     }
 }

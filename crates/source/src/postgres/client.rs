@@ -1,6 +1,7 @@
 //! A connection to an upstream, for simple queries and for replication. `tokio-postgres` lacks the latter, so this uses the codec
 //! and the authentication underneath it.
 
+use std::fmt::Display;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -18,7 +19,6 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, Wr
 use tokio::time::timeout;
 
 use super::tls::build_connector;
-use crate::error::build_connection_error;
 
 /// They override the upstream's defaults, so that every connection prints a value exactly and alike, sees all rows or fails, and may
 /// take as long as a snapshot needs.
@@ -49,6 +49,11 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Transport for T {}
 
 /// A row of a query in text format. NULL is the empty string.
 pub type TextRow = Vec<String>;
+
+pub fn build_connection_error(cause: impl Display) -> SqlError {
+    // Class 08 would tell a driver that its own connection is broken.
+    SqlError::new(SqlState(*b"HV00N"), format!("the connection to the upstream has failed: {cause:#}"))
+}
 
 fn convert_error(body: &ErrorResponseBody) -> SqlError {
     let find_field = |tag| {

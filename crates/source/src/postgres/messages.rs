@@ -6,7 +6,7 @@ use std::fmt;
 use bytes::{Buf, BufMut};
 use tidemark_repr::SqlResult;
 
-use crate::error::build_connection_error;
+use super::client::build_connection_error;
 
 /// The start of 2000, from which the stream counts time.
 const POSTGRES_EPOCH_US: i64 = 946_684_800_000_000;

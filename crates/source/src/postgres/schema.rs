@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use tidemark_catalog::{CatalogOp, Item, QualifiedName};
 use tidemark_repr::{Arena, Column, Datum, Row, ScalarType, TimeZone, parse_text};
 
-use super::client::Client;
+use super::client::{Client, build_connection_error};
 use crate::definition::TableLayout;
-use crate::error::{SourceError, SourceResult, build_connection_error};
+use crate::error::{SourceError, SourceResult};
 
 /// Lower object identifiers mean the same type in every database.
 const FIRST_UNSTABLE_OID: u32 = 10_000;

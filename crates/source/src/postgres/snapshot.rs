@@ -10,13 +10,12 @@ use tidemark_catalog::{Credentials, Item, QualifiedName};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_runtime::pool::{self, Priority, TaskControl};
 
-use super::client::Client;
+use super::client::{Client, build_connection_error};
 use super::messages::{Lsn, Value};
 use super::rows::RowConverter;
 use super::schema::TableDescription;
 use crate::changes::Changes;
 use crate::error::SourceResult;
-use crate::error::build_connection_error;
 
 const MAX_CONNECTION_COUNT: usize = 4;
 /// One query reads this many pages, by default 8 MiB.

@@ -13,7 +13,7 @@ use tidemark_repr::{CollectionId, SqlResult};
 use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::client::{Client, Receiver, Sender};
+use super::client::{Client, Receiver, Sender, build_connection_error};
 use super::messages::{Lsn, Relation, StreamMessage, encode_feedback, parse_message};
 use super::rows::RowConverter;
 use super::schema::Publication;
@@ -22,7 +22,6 @@ use super::{MARKER_PREFIX, PendingSnapshot};
 use crate::batch::{Batch, BatchQueue};
 use crate::changes::Changes;
 use crate::error::SourceResult;
-use crate::error::build_connection_error;
 use crate::supervisor::read_clock_us;
 
 /// Below any reasonable `wal_sender_timeout`.

@@ -95,13 +95,8 @@ impl<'a> Tables<'a> {
             let operations = current.plan_alterations(item)?;
             if self.state.tables.insert(item.get_ordinal(), current.clone()).as_ref() != Some(current) {
                 self.pending_operations.get_or_insert_default().extend(operations.clone());
-                let update = SourceOp::RecordState {
-                    name: name.clone(),
-                    version: *version,
-                    state: String::new(),
-                    operations,
-                    is_partial: false,
-                };
+                let update =
+                    SourceOp::RecordState { name: name.clone(), version: *version, state: String::new(), operations };
                 self.catalog.apply(&update.into(), 0)?;
             }
             adopted.push((self.catalog.require_item(table.id)?.clone(), current.clone()));

@@ -140,7 +140,7 @@ pub(crate) struct WindowSpec {
     pub partition_by: Vec<Expr>,
     pub order_by: Vec<OrderItem>,
     pub frame: Option<WindowFrame>,
-    /// The offsets of the start and the end that are not integer literals or are of a `RANGE` frame. `frame` has 1 instead.
+    /// The offsets of the start and the end that are not integer literals. `frame` has 1 in their place.
     pub frame_offsets: [Option<Box<Expr>>; 2],
 }
 
@@ -158,14 +158,12 @@ pub(crate) struct Query {
     pub order_by: Vec<OrderItem>,
     pub limit: Option<Expr>,
     pub offset: Option<Expr>,
-    /// Whether the peers of the last row within `limit` are returned too.
-    pub with_ties: bool,
 }
 
 impl Query {
     /// Creates a query without any clause around `body`.
     pub fn new(body: QueryBody) -> Self {
-        Self { with: With::default(), body, order_by: Vec::new(), limit: None, offset: None, with_ties: false }
+        Self { with: With::default(), body, order_by: Vec::new(), limit: None, offset: None }
     }
 
     /// Creates `SELECT columns FROM name`, or `SELECT *` if `columns` is empty.
@@ -243,26 +241,9 @@ pub(crate) struct Alias {
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum TableRef {
-    Named {
-        name: ObjectName,
-        alias: Option<Alias>,
-    },
-    Derived {
-        query: Box<Query>,
-        is_lateral: bool,
-        alias: Option<Alias>,
-    },
-    Function {
-        call: Box<FunctionCall>,
-        with_ordinality: bool,
-        alias: Option<Alias>,
-    },
-    /// A function with a column definition list.
-    RecordFunction {
-        call: Box<FunctionCall>,
-        name: String,
-        columns: Vec<tidemark_repr::Column>,
-    },
+    Named { name: ObjectName, alias: Option<Alias> },
+    Derived { query: Box<Query>, is_lateral: bool, alias: Option<Alias> },
+    Function { call: Box<FunctionCall>, with_ordinality: bool, alias: Option<Alias> },
     Join(Box<Join>),
 }
 

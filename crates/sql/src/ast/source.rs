@@ -2,7 +2,7 @@
 
 use tidemark_catalog::{SourceOp, Upstream};
 
-use super::{ColumnDefinition, Constraint, ObjectName};
+use super::ObjectName;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SourceObject {
@@ -31,9 +31,6 @@ pub(crate) enum SourceAction {
     Create {
         upstream: Upstream,
         tables: Option<TableList>,
-        /// The definition of the table of a topic.
-        columns: Vec<ColumnDefinition>,
-        constraints: Vec<Constraint>,
     },
     AddTables(TableList),
 }

@@ -18,8 +18,6 @@ pub(crate) enum StatementKind {
     Subscribe(Box<Subscribe>),
     Explain { statement: Box<StatementKind>, is_timestamp: bool },
     ExplainMaterializedView(ObjectName),
-    AnalyzeQuery(Arc<Statement>),
-    AnalyzeView(ObjectName),
     Declare { name: String, statement: Box<StatementKind> },
     Prepare { name: String, parameter_types: Vec<ScalarType>, statement: Arc<Statement> },
     Execute { name: String, arguments: Vec<Expr> },
@@ -138,8 +136,6 @@ pub(crate) enum Ddl {
     CreateTable(CreateTable),
     CreateView(Box<CreateView>),
     CreateTableAs(CreateTableAs),
-    /// The creation of a temporary table with `ON COMMIT DROP`.
-    DropOnCommit(Box<Ddl>),
     Refresh(ObjectName),
     /// `LOCK TABLE ... IN ACCESS SHARE MODE`.
     Lock(Vec<ObjectName>),
@@ -217,7 +213,6 @@ pub(crate) enum AlterAction {
         if_not_exists: bool,
     },
     SetRetainHistory(u64),
-    SetTtl(Option<Box<Expr>>),
     SetPartitionCount(Option<u32>),
     SetCluster(String),
     Rename(String),
@@ -267,7 +262,7 @@ pub(crate) struct CreateTableAs {
     pub name: ObjectName,
     pub if_not_exists: bool,
     pub columns: Vec<String>,
-    pub options: TableOptions,
+    pub retain_history_ms: u64,
     pub query: Box<Query>,
     pub query_sql: String,
     pub with_data: bool,
@@ -308,13 +303,7 @@ pub(crate) struct CreateTable {
     /// The table constraints, and the `PRIMARY KEY` and `CHECK` constraints of the columns.
     pub constraints: Vec<Constraint>,
     pub partitioning: Option<(Vec<String>, u32)>,
-    pub options: TableOptions,
-}
-
-#[derive(Clone, Debug, Default)]
-pub(crate) struct TableOptions {
-    pub retain_history_ms: Option<u64>,
-    pub ttl: Option<Box<Expr>>,
+    pub retain_history_ms: u64,
 }
 
 #[derive(Clone, Debug)]

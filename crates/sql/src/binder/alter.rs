@@ -9,7 +9,7 @@ use super::Binder;
 use super::alter_table::{rename_column, resolve_column, rewrite_checks};
 use super::ddl::Changes;
 use super::dependents::{build_redefinition, check_has_environment};
-use super::names::{build_permission_error, check_permanent_schema};
+use super::names::build_permission_error;
 use crate::ast::{AlterAction, ColumnAction, CommentTarget, Constraint, ObjectName, SchemaAction};
 
 impl Binder<'_> {
@@ -178,7 +178,6 @@ impl Binder<'_> {
             SchemaAction::Rename(new_name) => {
                 // The new name can be in the search path of another role.
                 self.check_superuser("rename a schema")?;
-                check_permanent_schema(new_name)?;
                 (vec![name], CatalogOp::RenameSchema { name: name.to_owned(), new_name: new_name.clone() })
             }
             SchemaAction::Swap(other) => {
@@ -188,7 +187,6 @@ impl Binder<'_> {
         };
         let mut changes = Changes::default();
         for schema in renamed_schemas {
-            check_permanent_schema(schema)?;
             self.catalog.find_schema_oid(schema);
             self.catalog.record_condition(catalog.build_scope_condition(RelationScope::Schema(schema.to_owned())));
             for id in catalog.require_schema(schema)?.items.values() {

@@ -82,9 +82,6 @@ impl Binder<'_> {
                 }
                 (index, _) => steps.extend(self.bind_column_action(item, table, index?, action)?),
             },
-            AlterAction::SetTtl(ttl) => {
-                table.ttl = ttl.as_ref().map(|expression| self.bind_ttl(table, expression)).transpose()?
-            }
             AlterAction::AddConstraint(Constraint::Check { name, predicate }) => {
                 let check = self.bind_check(&ObjectName::from(&item.name), table, name.as_deref(), predicate)?;
                 let error = build_member_error(
@@ -136,14 +133,7 @@ impl Binder<'_> {
             ColumnAction::Drop { .. } if is_key => {
                 return Err(SqlError::unsupported("dropping a column of the primary key"));
             }
-            ColumnAction::Drop { cascade: false, .. } if table.ttl.is_some_and(|ttl| ttl.column == index) => {
-                let message =
-                    format!("cannot drop column {name} because the TTL of table {} depends on it", item.name.item);
-                return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                    .with_hint("Use RESET (TTL) first, or CASCADE."));
-            }
             ColumnAction::Drop { .. } => {
-                table.ttl.take_if(|ttl| ttl.column == index);
                 table.dropped_columns.insert(index);
                 (table.columns[index].nullable, table.defaults[index]) = (true, None);
                 table.checks.retain(|check| !names_column(&check.predicate.sql, name));

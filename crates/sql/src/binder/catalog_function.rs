@@ -122,13 +122,7 @@ const MACROS: &[Macro] = &[
         1,
         "NULL::text",
     ),
-    define_function(&["pg_relation_is_publishable"], &[Oid], 1, "false"),
-    define_function(
-        &["pg_is_other_temp_schema"],
-        &[Oid],
-        1,
-        "EXISTS (SELECT FROM pg_catalog.pg_namespace WHERE oid = $1 AND nspname ^@ 'pg_temp_' AND oid <> pg_my_temp_schema())",
-    ),
+    define_function(&["pg_relation_is_publishable", "pg_is_other_temp_schema"], &[Oid], 1, "false"),
     // Rows are not stored in files of their relation. `tidemark.nodes` shows the memory in use.
     define_function(
         &["pg_table_size", "pg_relation_size", "pg_total_relation_size", "pg_indexes_size"],
@@ -146,13 +140,7 @@ const MACROS: &[Macro] = &[
          WHERE kind = 'database' AND privilege = upper($2)) FROM pg_catalog.pg_roles WHERE rolname = current_user)",
     ),
     define_function(&["pg_is_in_recovery"], &[], 0, "false"),
-    define_function(
-        &["pg_my_temp_schema"],
-        &[],
-        0,
-        "coalesce((SELECT oid FROM pg_catalog.pg_namespace WHERE nspname ^@ 'pg_temp_' \
-         AND nspname = ANY (current_schemas(true))), 0::oid)",
-    ),
+    define_function(&["pg_my_temp_schema"], &[], 0, "0::oid"),
 ];
 
 /// Returns the type of a parameter that is converted to `target`.
@@ -203,13 +191,13 @@ impl Binder<'_> {
     fn apply_current_schemas(&mut self, includes_implicit: Typed) -> SqlResult<Typed> {
         self.reads_search_path = true;
         let explicit: Vec<_> = self.list_search_path().collect();
-        let implicit = self.context.list_implicit_schema_names().filter(|name| self.catalog.may_search_schema(name));
-        let implicit = Vec::from_iter(implicit.chain(explicit.iter().copied()));
+        let implicit =
+            ["pg_catalog"].into_iter().filter(|name| !explicit.contains(name)).chain(explicit.iter().copied());
         let build_array = |names: Vec<&str>| {
             ScalarExpr::new_call(Function::MakeArray, names.into_iter().map(ScalarExpr::new_literal).collect())
         };
         let condition = self.coerce_argument(includes_implicit, Bool, "current_schemas")?;
-        let value = ScalarExpr::new_if(condition, build_array(implicit), build_array(explicit));
+        let value = ScalarExpr::new_if(condition, build_array(implicit.collect()), build_array(explicit));
         Ok(Typed::new(value, ScalarType::Name.to_array()?))
     }
 

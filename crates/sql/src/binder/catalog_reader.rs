@@ -150,7 +150,7 @@ impl<'a> CatalogReader<'a> {
                 self.catalog.get_item(item.id).map(Relation::Item)
             }
             Some(schema) => (find_system_relation(schema, &name.name).map(Relation::System))
-                .or_else(|| self.find_item(self.context.resolve_schema_name(schema)?, &name.name).map(Relation::Item)),
+                .or_else(|| self.find_item(schema, &name.name).map(Relation::Item)),
             None => self.search_relation(&name.name),
         };
         if let Some(Relation::Item(item)) = relation {
@@ -161,8 +161,9 @@ impl<'a> CatalogReader<'a> {
 
     fn search_relation(&self, name: &str) -> Option<Relation<'a>> {
         let context = self.context;
+        let implicit = Some("pg_catalog").filter(|schema| context.list_schema_names().all(|listed| listed != *schema));
         let (mut schemas, mut system_relation) = (Vec::new(), None);
-        for schema in context.list_implicit_schema_names().chain(context.list_schema_names()) {
+        for schema in implicit.into_iter().chain(context.list_schema_names()) {
             system_relation = find_system_relation(schema, name);
             if system_relation.is_some() {
                 break;

@@ -138,8 +138,7 @@ impl Binder<'_> {
         let (mut rows, mut invariant_indexes) = (Vec::new(), Vec::new());
         for (index, item) in list.iter().enumerate() {
             let first_reference = self.references.len();
-            let null_row = (*item == Expr::Null).then(|| Expr::Row(vec![Expr::Null; operand.len()]));
-            rows.push(self.bind_fields(null_row.as_ref().unwrap_or(item))?);
+            rows.push(self.bind_fields(item)?);
             if rows[index].len() == 1 && !self.has_local_reference(first_reference) {
                 invariant_indexes.push(index);
             }

@@ -4,7 +4,6 @@ use tidemark_catalog::{CatalogCondition, CatalogOp, Index, ItemKind, ItemType, P
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
-use super::names::check_permanent_schema;
 use super::size::check_definition_size;
 use super::write::resolve_column_names;
 use crate::ast::{Ddl, ObjectName, ObjectType};
@@ -54,7 +53,6 @@ fn get_tag(ddl: &Ddl) -> &'static str {
         Ddl::AlterItem { item_type: ItemType::Index, .. } => "ALTER INDEX",
         Ddl::AlterSchema { .. } => "ALTER SCHEMA",
         Ddl::CreateTableAs(_) => "CREATE TABLE AS",
-        Ddl::DropOnCommit(creation) => get_tag(creation),
         Ddl::Comment(..) => "COMMENT",
         Ddl::Lock(_) => crate::plan::LOCK_TAG,
         Ddl::Refresh(_) => "REFRESH MATERIALIZED VIEW",
@@ -106,7 +104,6 @@ impl Binder<'_> {
             Ddl::Source(ddl) => self.bind_source_ddl(ddl),
             Ddl::CreateTable(table) => self.bind_create_table(table),
             Ddl::CreateTableAs(table) => self.bind_create_table_as(table),
-            Ddl::DropOnCommit(creation) => self.bind_changes(creation).map(Changes::with_drop_on_commit),
             Ddl::AlterSchema { name, action } => self.bind_alter_schema(name, action),
             Ddl::Comment(target, comment) => self.bind_comment(target, comment.clone()),
             Ddl::Lock(names) => {
@@ -129,7 +126,6 @@ impl Binder<'_> {
                 self.bind_grant_database(name, grantees, *can_create_schemas)
             }
             Ddl::CreateSchema { name, owner, if_not_exists } => {
-                check_permanent_schema(name)?;
                 self.catalog
                     .check_condition(CatalogCondition::SchemaCreator { user: self.context.user.name.clone() })?;
                 let owner = self.resolve_own_role(owner.as_deref())?;
@@ -177,16 +173,14 @@ impl Binder<'_> {
         if if_not_exists && self.catalog.find_item(&name.schema, &name.item).is_some() {
             return Changes::new_skipped(format_args!("relation \"{}\" already exists", name.item));
         }
-        let mut operations = Vec::from_iter(self.build_schema_creation(&name.schema));
-        operations.push(CatalogOp::CreateItem {
+        Changes::from(CatalogOp::CreateItem {
             name,
             owner: self.find_index_owner(&kind).unwrap_or(&self.context.user.name).to_owned(),
             create_sql: self.statement_text.to_owned(),
             dependencies: self.dependencies.clone(),
             kind: Box::new(kind),
             if_not_exists,
-        });
-        Changes { operations, ..Changes::default() }
+        })
     }
 
     fn bind_create_index(

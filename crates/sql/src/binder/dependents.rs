@@ -13,7 +13,7 @@ use super::Binder;
 use super::catalog_reader::CatalogReader;
 use super::upgrade::rebind_definition;
 use crate::BindContext;
-use crate::optimizer::{optimize_measured_dataflow, plan_view};
+use crate::optimizer::optimize_dataflow;
 
 /// How a relation has changed. Each variant includes the earlier ones.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -165,8 +165,7 @@ impl Binder<'_> {
         let is_unchanged = impact != Impact::Key
             && !has_new_types
             && old.has_same_dataflow(&new)
-            && plan_view(stored, before)
-                == optimize_measured_dataflow(stored.plan.clone(), after, &stored.dataflow_plan.statistics);
+            && optimize_dataflow(stored.plan.clone(), before) == optimize_dataflow(stored.plan.clone(), after);
         let mut kind = ItemKind::MaterializedView(new);
         keep_key(item, &mut kind);
         Ok((!is_unchanged).then_some(kind))

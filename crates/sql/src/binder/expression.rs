@@ -118,9 +118,6 @@ impl Binder<'_> {
     }
 
     pub(super) fn apply_operator(&mut self, operator: &str, operands: Vec<Typed>) -> SqlResult<Typed> {
-        if matches!(operator, "@?" | "@@" | "<->") {
-            return Err(SqlError::unsupported(format_args!("the operator {operator}")));
-        }
         let (operator, mut operands) = self.apply_name_collation(operator, operands)?;
         if let [left, right] = &mut operands[..]
             && Comparison::from_symbol(operator).is_some()
@@ -326,8 +323,7 @@ impl Binder<'_> {
             }
             return Ok(Typed::new(ScalarExpr::new_call(Function::MakeArray, converted), target));
         }
-        let record = if target.is_string() { self.rewrite_row_to_record(operand)? } else { None };
-        let value = self.bind_expression(record.as_ref().unwrap_or(operand))?;
+        let value = self.bind_expression(operand)?;
         self.cast_value(value, target)
     }
 
@@ -374,7 +370,6 @@ impl Binder<'_> {
             | "array_lower"
             | "array_upper"
             | "array_position"
-            | "array_positions"
             | "array_to_string"
             | "cardinality"
             | "generate_subscripts"

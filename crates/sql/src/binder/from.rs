@@ -54,7 +54,6 @@ impl Binder<'_> {
             TableRef::Function { call, with_ordinality, alias } => {
                 self.bind_function_table(call, *with_ordinality, alias.as_ref())
             }
-            TableRef::RecordFunction { call, name, columns } => self.bind_record_function(call, name, columns),
             TableRef::Join(join) => self.bind_join(join),
         }
     }

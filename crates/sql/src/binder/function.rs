@@ -59,16 +59,6 @@ impl Binder<'_> {
         if let Some(value) = self.apply_catalog_function(name, &arguments)? {
             return Ok(value);
         }
-        if let ("pg_input_is_valid", [text, type_name]) = (name, &arguments[..]) {
-            return self.apply_input_validation(text.clone(), type_name);
-        }
-        for period in arguments.chunks_exact_mut(2).filter(|_| name == "overlaps") {
-            if period[1].scalar_type.without_modifier() == ScalarType::Interval {
-                period[0] = self.evaluate_once(period[0].clone())?;
-                let operands = self.copy_values(period)?;
-                period[1] = self.apply_operator("+", operands)?;
-            }
-        }
         if name == "coalesce" && !arguments.is_empty() {
             let (operands, scalar_type) = self.unify_types("COALESCE", arguments)?;
             return Ok(Typed::new(ScalarExpr::Coalesce(operands), scalar_type));
@@ -84,18 +74,6 @@ impl Binder<'_> {
             }
             _ => Err(explain_missing_function(name).unwrap_or(error)),
         }
-    }
-
-    fn apply_input_validation(&mut self, text: Typed, type_name: &Typed) -> SqlResult<Typed> {
-        let Some(Datum::Text(type_name)) = type_name.expression.as_literal() else {
-            return Err(SqlError::unsupported("pg_input_is_valid with a type name that is not a literal"));
-        };
-        let target = crate::parser::parse_type_name(type_name)?;
-        if target.has_object_names() {
-            return Err(SqlError::unsupported(format_args!("pg_input_is_valid for the type {target}")));
-        }
-        let body = format!("is_valid_input($1, {}::oid, {})", target.get_oid(), target.get_modifier());
-        self.expand_macro(&body, vec![text])
     }
 
     fn apply_session_function(&mut self, name: &str, arguments: &[Typed]) -> SqlResult<Option<Typed>> {
@@ -209,16 +187,13 @@ impl Binder<'_> {
 fn explain_missing_function(name: &str) -> Option<SqlError> {
     match name {
         "percent_rank" | "cume_dist" | "ntile" | "row_number" | "rank" | "dense_rank" | "lag" | "lead"
-        | "first_value" | "last_value" | "nth_value" => {
+        | "first_value" | "last_value" => {
             Some(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("window function {name} requires an OVER clause")))
         }
         "set_config" | "pg_cancel_backend" | "pg_terminate_backend" => {
             Some(SqlError::unsupported(format_args!("{name} other than as a whole item of the outermost select list")))
         }
-        "json_to_record" | "jsonb_to_record" | "json_to_recordset" | "jsonb_to_recordset" => {
-            Some(super::build_syntax_error(format!("{name} needs a column definition list in FROM")))
-        }
-        _ => (include_str!("unsupported_functions.txt").split_whitespace().any(|unsupported| unsupported == name))
-            .then(|| SqlError::unsupported(format_args!("the function {name}"))),
+        "current_time" | "nextval" | "currval" | "pg_sleep" => Some(SqlError::unsupported(name)),
+        _ => None,
     }
 }

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_catalog::{
-    CatalogCondition, Cluster, Item, ItemKind, ItemType, Privilege, QualifiedName, is_temporary_schema,
-};
+use tidemark_catalog::{CatalogCondition, Cluster, Item, ItemKind, ItemType, Privilege, QualifiedName};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Binder;
@@ -17,14 +15,6 @@ pub(super) fn build_permission_error(message: String) -> SqlError {
 
 pub(super) fn build_undefined_relation_error(name: &ObjectName) -> SqlError {
     SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"))
-}
-
-/// Fails if the schema `name` is reserved for temporary relations.
-pub(super) fn check_permanent_schema(name: &str) -> SqlResult<()> {
-    if is_temporary_schema(name) {
-        return Err(SqlError::unsupported(format_args!("this use of the temporary schema \"{name}\"")));
-    }
-    Ok(())
 }
 
 impl<'a> Binder<'a> {
@@ -98,15 +88,11 @@ impl<'a> Binder<'a> {
         let schema = name.schema.as_deref().or_else(find_first_schema);
         let schema = schema
             .ok_or_else(|| SqlError::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in"))?;
-        check_permanent_schema(schema)?;
         self.check_schema_privilege(schema, Privilege::Create)?;
         Ok(QualifiedName { schema: schema.to_owned(), item: name.name.clone() })
     }
 
     pub(super) fn check_schema_privilege(&self, name: &str, privilege: Privilege) -> SqlResult<()> {
-        if self.context.temporary_schema.as_deref() == Some(name) {
-            return Ok(());
-        }
         let (user, schema) = (self.context.user.name.clone(), name.to_owned());
         self.catalog.check_condition(CatalogCondition::SchemaPrivilege { user, schema, privilege })
     }

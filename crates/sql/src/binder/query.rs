@@ -1,7 +1,7 @@
 //! Queries: set operations, `VALUES`, `ORDER BY` and `LIMIT`.
 
 use tidemark_catalog::check_column_count;
-use tidemark_expr::{CastContext, ColumnOrder, RelationExpr, ScalarExpr, WindowExpr, find_common_type};
+use tidemark_expr::{CastContext, ColumnOrder, RelationExpr, ScalarExpr, find_common_type};
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::order::convert_to_positions;
@@ -10,7 +10,7 @@ use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, list_i
 use super::select::{Source, Target, find_target};
 use super::{Binder, Typed, build_syntax_error};
 use crate::ast::{Expr, OrderItem, Query, QueryBody, SetOperator};
-use crate::logical::{ColumnId, Node, Operator, TopK, Window};
+use crate::logical::{ColumnId, Node, Operator, TopK};
 
 /// A query whose `ORDER BY`, `LIMIT` and `OFFSET` are not applied yet.
 pub(super) struct BoundQuery {
@@ -68,52 +68,9 @@ impl Binder<'_> {
             if bound.limit == Some(ScalarExpr::new_literal(0i64)) {
                 bound.node = bound.node.filter(vec![ScalarExpr::new_literal(false)]);
             }
-            if query.with_ties {
-                bound = self.include_ties(bound)?;
-            }
         }
         self.common_tables.truncate(outer_table_count);
         Ok(bound)
-    }
-
-    /// Replaces the limit of `query` with a condition on `rank()`. A limit that is not positive stays.
-    fn include_ties(&mut self, query: BoundQuery) -> SqlResult<BoundQuery> {
-        if query.order.is_empty() {
-            return Err(build_syntax_error("WITH TIES cannot be specified without ORDER BY clause"));
-        }
-        let Some(limit) = query.limit.clone() else {
-            return Err(SqlError::new(SqlState(*b"2201W"), "the row count of WITH TIES must not be null"));
-        };
-        let (rank, offset) = (self.allocate_column(false), query.offset.clone().unwrap_or_else(ScalarExpr::new_null));
-        let arguments = [ScalarExpr::Column(rank), limit, offset].map(|value| Typed::new(value, ScalarType::Int8));
-        if arguments.iter().any(|argument| argument.expression.is_volatile()) {
-            return Err(SqlError::unsupported("a volatile row count with WITH TIES"));
-        }
-        let frame = Frame::new(Scope::default(), Clause::new_scalar("FETCH"));
-        let ((condition, mut limit), _) = self.bind_in_frame(frame, |binder| {
-            // `least` ignores a NULL limit.
-            let condition = "$1 <= least($2::numeric + coalesce($3, 0), 1e18)::int8";
-            let mut expand = |body| binder.expand_macro(body, arguments.to_vec()).map(|value| value.expression);
-            Ok((expand(condition)?, expand("CASE WHEN $2 <= 0 THEN $2 END")?))
-        })?;
-        limit.fold();
-        let order = query
-            .order
-            .iter()
-            .map(|item| (ScalarExpr::Column(item.column), ColumnOrder { column: 0, ..*item }))
-            .collect();
-        let window = Window {
-            partition_key: Vec::new(),
-            order,
-            peer_order: Vec::new(),
-            functions: vec![(rank, WindowExpr::Rank)],
-        };
-        let (mut node, sort_columns) = (query.node, query.order.iter().map(|item| item.column));
-        let postponed = Postponement::extract_below_limit(&mut node, sort_columns.clone());
-        let outputs = take_unneeded_values(&mut node, sort_columns.collect());
-        let node =
-            attach_steps(node.apply(Operator::Window(window)).filter(vec![condition]).map(outputs), postponed.steps);
-        Ok(BoundQuery { node, limit: Some(limit).filter(|limit| *limit != ScalarExpr::new_null()), ..query })
     }
 
     /// Applies the `ORDER BY`, `LIMIT` and `OFFSET` of `query`, which is the input of another query.
@@ -338,17 +295,6 @@ impl Binder<'_> {
         let needs_distinct = operator == SetOperator::Union && !is_all;
         Ok(BoundQuery::new(if needs_distinct { node.apply(Operator::Distinct(ids)) } else { node }, columns))
     }
-}
-
-/// Removes those values of the map at the root of `node` on which the `needed` columns do not depend.
-fn take_unneeded_values(node: &mut Node, mut needed: crate::logical::ColumnSet) -> Vec<(ColumnId, ScalarExpr)> {
-    let Node::Unary { operator: Operator::Map(values), .. } = node else { return Vec::new() };
-    for (id, value) in values.iter().rev() {
-        if needed.contains(id) {
-            needed.extend(value.list_columns());
-        }
-    }
-    values.extract_if(.., |(id, _)| !needed.contains(id)).collect()
 }
 
 /// Returns the operands of `operand` if it is itself a `UNION ALL`, so that one column numbers all of them.

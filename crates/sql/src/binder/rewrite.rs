@@ -2,7 +2,6 @@
 
 use tidemark_repr::{ScalarType, SqlError, SqlResult};
 
-use super::scope::{ScopeColumn, ScopeRelation};
 use super::{Binder, Typed};
 use crate::ast::{Expr, FunctionCall, ObjectName, OrderItem, WindowSpec};
 
@@ -36,15 +35,27 @@ impl Binder<'_> {
         let Some((_, constructor, consumer)) = JSON_FUNCTIONS.iter().find(|(name, ..)| *name == call.name) else {
             return Ok(None);
         };
-        let [argument] = &call.arguments[..] else { return Ok(None) };
-        let Some(name) = self.find_whole_row(argument)? else { return Ok(None) };
+        let name = match &call.arguments[..] {
+            [Expr::Wildcard(Some(name))] => name.clone(),
+            [Expr::Column { relation: None, name }] if self.find_column_in_frames(name)?.is_none() => {
+                ObjectName { schema: None, name: name.clone() }
+            }
+            _ => return Ok(None),
+        };
         let Ok(relation) = self.resolve_relation(&name) else { return Ok(None) };
-        if let Some(only) = self.find_scalar_column(relation) {
+        if let [only] = &relation.columns[..]
+            && self.frames.iter().flat_map(|frame| &frame.scope.scalar_relations).any(|scalar| scalar.id == only.id)
+        {
             let arguments = vec![Expr::Column { relation: Some(name), name: only.name.clone() }];
             return Ok(Some(FunctionCall { arguments, ..call.clone() }));
         }
+        // The row that an outer join adds is NULL as a whole, which its columns cannot express.
+        if relation.columns.iter().any(|column| self.columns[column.id].is_null_extended) {
+            return Err(SqlError::unsupported("a whole-row reference to the nullable side of an outer join"));
+        }
         let build_field = |index| Expr::RowField { relation: name.clone(), index };
-        let fields = self.list_row_fields(relation)?.into_iter();
+        let fields =
+            relation.columns.iter().enumerate().filter(|(_, column)| !self.stored.dropped_columns.contains(&column.id));
         let members = fields.clone().flat_map(|(index, column)| {
             // The row of a table or a view has the field names of its type, whatever the alias calls its columns.
             let field_name = self.catalog_names.get(&(name.name.clone(), column.id)).unwrap_or(&column.name);
@@ -59,50 +70,6 @@ impl Binder<'_> {
             rewritten.order_by.extend(fields.map(|(index, _)| build_item(index)));
         }
         Ok(Some(rewritten))
-    }
-
-    /// If `expression` is a whole row, returns the constructor of a record with the same text.
-    pub(super) fn rewrite_row_to_record(&self, expression: &Expr) -> SqlResult<Option<Expr>> {
-        let Some(name) = self.find_whole_row(expression)? else { return Ok(None) };
-        let relation = self.resolve_relation(&name).ok().filter(|relation| self.find_scalar_column(relation).is_none());
-        let Some(relation) = relation else { return Ok(None) };
-        let fields = self.list_row_fields(relation)?.into_iter();
-        Ok(Some(Expr::Row(fields.map(|(index, _)| Expr::RowField { relation: name.clone(), index }).collect())))
-    }
-
-    /// Returns the name of the relation whose whole row `expression` can be.
-    fn find_whole_row(&self, expression: &Expr) -> SqlResult<Option<ObjectName>> {
-        Ok(match expression {
-            Expr::Wildcard(name) => name.clone(),
-            Expr::Column { relation: None, name } if self.find_column_in_frames(name)?.is_none() => {
-                Some(ObjectName { schema: None, name: name.clone() })
-            }
-            _ => None,
-        })
-    }
-
-    /// Returns the column of `relation` if that is a function whose row is one value.
-    fn find_scalar_column<'r>(&self, relation: &'r ScopeRelation) -> Option<&'r ScopeColumn> {
-        let [only] = &relation.columns[..] else { return None };
-        self.frames
-            .iter()
-            .flat_map(|frame| &frame.scope.scalar_relations)
-            .any(|scalar| scalar.id == only.id)
-            .then_some(only)
-    }
-
-    /// Lists the fields of the whole row of `relation`, with their indexes.
-    fn list_row_fields<'r>(&self, relation: &'r ScopeRelation) -> SqlResult<Vec<(usize, &'r ScopeColumn)>> {
-        // The row that an outer join adds is NULL as a whole, which its columns cannot express.
-        if relation.columns.iter().any(|column| self.columns[column.id].is_null_extended) {
-            return Err(SqlError::unsupported("a whole-row reference to the nullable side of an outer join"));
-        }
-        Ok(relation
-            .columns
-            .iter()
-            .enumerate()
-            .filter(|(_, column)| !self.stored.dropped_columns.contains(&column.id))
-            .collect())
     }
 
     pub(super) fn bind_row_field(&mut self, relation: &ObjectName, index: usize) -> SqlResult<Typed> {

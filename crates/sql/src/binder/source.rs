@@ -1,13 +1,12 @@
 //! DDL of secrets, connections and sources. It needs a superuser, because it makes the frontends connect to any address.
 
-use tidemark_catalog::{Catalog, CatalogOp, Envelope, SourceOp, TableRequest, TableSelection, Upstream};
-use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tidemark_catalog::{Catalog, CatalogOp, SourceOp, TableRequest, TableSelection, Upstream};
+use tidemark_repr::SqlResult;
 
 use super::Binder;
 use super::catalog_reader::CatalogReader;
 use super::ddl::{Changes, generate_name};
-use super::table::{check_columns, resolve_key_columns, to_column};
-use crate::ast::{ColumnDefinition, Constraint, ObjectName, SourceAction, SourceDdl, SourceObject, TableList};
+use crate::ast::{ObjectName, SourceAction, SourceDdl, SourceObject, TableList};
 
 /// Returns `alterations`, with which a source changes its tables, together with the operations that keep the views of those equal
 /// to their queries.
@@ -29,42 +28,6 @@ pub fn append_view_changes(catalog: &Catalog, alterations: Vec<CatalogOp>) -> Sq
     Ok(operations)
 }
 
-/// Returns the two tables of the source `name` of a topic.
-fn list_topic_tables(name: &str) -> TableList {
-    let build_name = |name: &str| ObjectName { schema: None, name: name.into() };
-    let tables = [("records", name), ("errors", &generate_name(name, "errors", |_| false))];
-    tables.map(|(upstream_name, own_name)| (build_name(upstream_name), Some(build_name(own_name)))).into()
-}
-
-fn declare_columns(
-    request: &mut TableRequest,
-    columns: &[ColumnDefinition],
-    constraints: &[Constraint],
-) -> SqlResult<()> {
-    request.columns = columns.iter().map(to_column).collect();
-    check_columns(&request.columns)?;
-    request.key_columns = match constraints {
-        _ if columns.iter().any(|column| column.default.is_some()) => {
-            return Err(SqlError::unsupported("DEFAULT in a source"));
-        }
-        [] => Vec::new(),
-        [Constraint::PrimaryKey { columns, .. }] => resolve_key_columns(&request.columns, columns, "the primary key")?,
-        _ => return Err(SqlError::unsupported("a constraint of a source other than one primary key")),
-    };
-    let envelope = match request.upstream {
-        Upstream::Kafka { envelope, .. } => envelope,
-        Upstream::KeyValue => Envelope::Upsert,
-        Upstream::Postgres { .. } | Upstream::Counter => Envelope::None,
-    };
-    if (envelope == Envelope::None) != request.key_columns.is_empty() {
-        let message = "ENVELOPE UPSERT and DEBEZIUM need a primary key, and ENVELOPE NONE cannot have one";
-        return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
-    }
-    // Debezium can omit the value of a column that is NOT NULL upstream.
-    request.columns.iter_mut().for_each(|column| column.nullable |= envelope == Envelope::Debezium);
-    Ok(())
-}
-
 impl Binder<'_> {
     pub(super) fn bind_source_ddl(&self, ddl: &SourceDdl) -> SqlResult<Changes> {
         self.check_superuser(&format!("run {}", ddl.tag))?;
@@ -78,17 +41,12 @@ impl Binder<'_> {
             let state = if exists { "already exists" } else { "does not exist" };
             return Ok(Changes::new_skipped(format_args!("{kind} \"{name}\" {state}")));
         }
-        let add_tables = |request| SourceOp::AddTables { name: name.clone(), request, tables: Vec::new() }.into();
         let operations = match &ddl.action {
             SourceAction::Apply(operation) => vec![operation.clone().into()],
             SourceAction::AddTables(tables) => {
-                let upstream = &sources.require_source(name)?.upstream;
-                if upstream.is_topic() {
-                    return Err(SqlError::unsupported("ADD TABLES for the source of a topic"));
-                }
-                vec![add_tables(self.bind_source_tables(name, upstream, Some(tables))?)]
+                vec![self.bind_source_tables(name, &sources.require_source(name)?.upstream, Some(tables))?]
             }
-            SourceAction::Create { upstream, tables, columns, constraints } => {
+            SourceAction::Create { upstream, tables } => {
                 let progress_table = self
                     .resolve_new_name(&ObjectName { schema: None, name: generate_name(name, "progress", |_| false) })?;
                 let owner = self.context.user.name.clone();
@@ -99,33 +57,24 @@ impl Binder<'_> {
                     owner,
                     token: 0,
                 };
-                let topic_tables = upstream.is_topic().then(|| list_topic_tables(name));
-                let mut request = self.bind_source_tables(name, upstream, tables.as_ref().or(topic_tables.as_ref()))?;
-                declare_columns(&mut request, columns, constraints)?;
-                vec![creation.into(), add_tables(request)]
+                vec![creation.into(), self.bind_source_tables(name, upstream, tables.as_ref())?]
             }
         };
         Ok(Changes { operations, ..Changes::default() })
     }
 
-    fn bind_source_tables(
-        &self,
-        name: &str,
-        upstream: &Upstream,
-        tables: Option<&TableList>,
-    ) -> SqlResult<TableRequest> {
+    fn bind_source_tables(&self, name: &str, upstream: &Upstream, tables: Option<&TableList>) -> SqlResult<CatalogOp> {
         let bind_selection = |(ObjectName { schema, name }, alias): (ObjectName, Option<ObjectName>)| {
             Ok(TableSelection { schema, name, alias: alias.map(|alias| self.resolve_new_name(&alias)).transpose()? })
         };
-        Ok(TableRequest {
+        let request = TableRequest {
             upstream: upstream.clone(),
             schema: self.resolve_new_name(&ObjectName { schema: None, name: name.into() })?.schema,
             owner: self.context.user.name.clone(),
             selections: tables
                 .map(|tables| tables.iter().cloned().map(bind_selection).collect::<SqlResult<_>>())
                 .transpose()?,
-            columns: Vec::new(),
-            key_columns: Vec::new(),
-        })
+        };
+        Ok(SourceOp::AddTables { name: name.into(), request, tables: Vec::new() }.into())
     }
 }

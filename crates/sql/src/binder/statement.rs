@@ -16,8 +16,7 @@ use super::view::check_maintainable;
 use super::{Binder, Typed};
 use crate::ast::{CopyDirection, Expr, ObjectName, Query, QueryBody, Show, StatementKind, Subscribe};
 use crate::logical::gate::gate_maintained_subqueries;
-use crate::logical::temporal::rewrite_clock_uses;
-use crate::optimizer::{optimize_dataflow, plan_view};
+use crate::logical::ties::remove_temporal_tie_breakers;
 use crate::plan::*;
 use crate::{Statement, parse};
 
@@ -25,8 +24,7 @@ use crate::{Statement, parse};
 pub(super) type Described = (Plan, Option<Vec<Column>>);
 
 /// The functions with an effect on a session, and their parameter types.
-const EFFECTS: [(&str, Effect, &[ScalarType]); 6] = [
-    ("pg_stat_statements_reset", Effect::ResetStatements, &[]),
+const EFFECTS: [(&str, Effect, &[ScalarType]); 5] = [
     ("set_config", Effect::SetConfig, &[ScalarType::Text, ScalarType::Text, ScalarType::Bool]),
     ("current_setting", Effect::GetSetting, &[ScalarType::Text]),
     ("current_setting", Effect::GetSetting, &[ScalarType::Text, ScalarType::Bool]),
@@ -141,14 +139,6 @@ impl Binder<'_> {
             StatementKind::Explain { statement, is_timestamp } => {
                 (Plan::Explain(self.bind_explain(statement, *is_timestamp)?), build_text_columns(&["QUERY PLAN"]))
             }
-            StatementKind::AnalyzeView(name) => {
-                let view = self.resolve_typed_item(name, ItemType::MaterializedView)?;
-                (Plan::Explain(ExplainPlan::AnalyzeView(view.id)), build_text_columns(&["QUERY PLAN"]))
-            }
-            StatementKind::AnalyzeQuery(query) => {
-                self.bind_plan(&query.kind)?;
-                (Plan::Explain(ExplainPlan::AnalyzeQuery(query.clone())), build_text_columns(&["QUERY PLAN"]))
-            }
             StatementKind::ExplainMaterializedView(name) => {
                 (Plan::Explain(self.bind_explain_view(name)?), build_text_columns(&["QUERY PLAN"]))
             }
@@ -188,10 +178,10 @@ impl Binder<'_> {
         let mut columns = to_result_columns(&bound.columns);
         let effects = effects.unwrap_or_default();
         for (index, effect) in &effects {
-            columns[*index].scalar_type = match effect {
-                Effect::SetConfig | Effect::GetSetting => ScalarType::Text,
-                Effect::ResetStatements => ScalarType::Void,
-                _ => ScalarType::Bool,
+            columns[*index].scalar_type = if matches!(effect, Effect::SetConfig | Effect::GetSetting) {
+                ScalarType::Text
+            } else {
+                ScalarType::Bool
             };
         }
         if columns.iter().any(|column| column.scalar_type.has_object_names()) {
@@ -276,7 +266,7 @@ impl Binder<'_> {
             relation_columns = move_key_first(relation_columns, key)?;
         }
         let mut relation = self.finish_plan(node, &list_ids(&relation_columns))?;
-        rewrite_clock_uses(&mut relation)?;
+        remove_temporal_tie_breakers(&mut relation);
         let relation = gate_maintained_subqueries(relation);
         let relation = self.substitute_role_names(relation);
         check_maintainable(&relation, "SUBSCRIBE")?;
@@ -316,9 +306,7 @@ impl Binder<'_> {
             Plan::Insert(InsertPlan { source: relation, .. })
             | Plan::Update(UpdatePlan { selection: relation, .. })
             | Plan::Delete(DeletePlan { selection: relation, .. }) => build_select(relation),
-            Plan::Subscribe(subscribe) if !is_timestamp => {
-                return Ok(ExplainPlan::Dataflow(optimize_dataflow(subscribe.relation, self.catalog.read_all())));
-            }
+            Plan::Subscribe(subscribe) if !is_timestamp => return Ok(ExplainPlan::Dataflow(subscribe.relation)),
             Plan::Subscribe(SubscribePlan { resume_after: Some(_), .. }) => {
                 return Err(SqlError::unsupported("EXPLAIN TIMESTAMP with RESUME AFTER"));
             }
@@ -332,9 +320,7 @@ impl Binder<'_> {
         let item = self.resolve_typed_item(name, ItemType::MaterializedView)?;
         self.catalog.check_item_privilege(item, Privilege::Select)?;
         self.dependencies.insert(item.id);
-        let plan = item
-            .as_materialized_view()
-            .map_or_else(|| item.build_get(), |view| plan_view(view, self.catalog.read_all()));
+        let plan = item.as_materialized_view().map_or_else(|| item.build_get(), |view| view.plan.clone());
         Ok(ExplainPlan::Dataflow(plan))
     }
 

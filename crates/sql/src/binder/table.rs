@@ -98,7 +98,7 @@ fn set_partitioning(table: &mut Table, names: &[String], partition_count: u32) -
 
 impl Binder<'_> {
     pub(super) fn bind_create_table(&mut self, definition: &CreateTable) -> SqlResult<Changes> {
-        let name = self.resolve_new_relation_name(&definition.name)?;
+        let name = self.resolve_new_name(&definition.name)?;
         let columns: Vec<_> = definition.columns.iter().map(to_column).collect();
         check_columns(&columns)?;
         let mut table = Table {
@@ -115,14 +115,11 @@ impl Binder<'_> {
             hidden_key: None,
             partition_columns: Vec::new(),
             partition_count: None,
-            layout: Default::default(),
             key_name: generate_name(&name.item, "pkey", |_| false),
             padding: Row::default(),
             column_timestamps: Vec::new(),
-            retain_history_ms: definition.options.retain_history_ms.unwrap_or(0),
-            ttl: None,
+            retain_history_ms: definition.retain_history_ms,
         };
-        table.ttl = definition.options.ttl.as_ref().map(|expression| self.bind_ttl(&table, expression)).transpose()?;
         for constraint in &definition.constraints {
             if let Constraint::Check { name, predicate } = constraint {
                 table.checks.push(self.bind_check(&definition.name, &table, name.as_deref(), predicate)?);
@@ -164,10 +161,10 @@ impl Binder<'_> {
             columns: to_result_columns(&columns).into_iter().map(define_column).collect(),
             constraints: Vec::new(),
             partitioning: None,
-            options: definition.options.clone(),
+            retain_history_ms: definition.retain_history_ms,
         })?;
         if definition.with_data && !changes.operations.is_empty() {
-            let name = format_name(&self.resolve_new_relation_name(&definition.name)?);
+            let name = format_name(&self.resolve_new_name(&definition.name)?);
             // The new table can hide an input in the search path.
             let query = format_query(self.catalog.read_all(), &definition.query_sql, &environment, true);
             changes.steps.push(DdlStep::Insert(format!("INSERT INTO {name} SELECT * FROM ({query}) AS source")));

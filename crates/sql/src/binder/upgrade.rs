@@ -5,8 +5,8 @@
 //! query, or the stored data leave its meaning open, it gets a plan that fails with 0A000.
 
 use tidemark_catalog::{
-    Catalog, CatalogOp, DataflowPlan, Item, ItemKind, MaterializedView, ViewEnvironment, build_failing_plan,
-    has_load_error, is_failing_plan,
+    Catalog, CatalogOp, Item, ItemKind, MaterializedView, ViewEnvironment, build_failing_plan, has_load_error,
+    is_failing_plan,
 };
 use tidemark_repr::{SqlError, SqlResult, SqlState, TimeZone};
 
@@ -20,7 +20,6 @@ use crate::definition::{
     check_input_names, depends_on_zone, find_view_source, list_candidate_zones, list_nearest, select_unambiguous,
 };
 use crate::logical::gate::gate_maintained_subqueries;
-use crate::optimizer::store_view_plan;
 
 /// Returns the operations that give materialized views the plans of this build: all of them if the stored plans are
 /// from a build that `has_other_results`, and else those of format 1 and those with a load error.
@@ -34,7 +33,7 @@ pub fn list_upgrade_operations(catalog: &Catalog, has_other_results: bool) -> Ve
         // Without the columns that were added since, a plan that needs no correction equals the stored one.
         let replan =
             |environment| rebind_definition(&upgraded.restrict_columns(&stored.plan), item, stored, environment);
-        let mut view = match &stored.environment {
+        let view = match &stored.environment {
             None => upgrade_format_1_definition(catalog, &upgraded, item, stored),
             Some(environment) if has_load_error(&stored.plan) => match replan(environment) {
                 // Running readers and dependent views rely on the stored key.
@@ -47,7 +46,6 @@ pub fn list_upgrade_operations(catalog: &Catalog, has_other_results: bool) -> Ve
             }
             Some(_) => continue,
         };
-        store_view_plan(&mut view, &upgraded, stored.dataflow_plan.statistics.clone());
         if view != *stored {
             let operation = CatalogOp::RebindView { id: item.id, view: Box::new(view) };
             // The plans of later views rely on the key of this one.
@@ -151,11 +149,7 @@ fn rebind_with_schema_oids(
     let bound = binder.rebind_view_query(&item)?;
     let plan = gate_maintained_subqueries(bound.plan);
     let is_temporal = check_maintainable(&plan, "a materialized view")?;
-    let dataflow_plan = DataflowPlan { optimized_plan: None, ..view.dataflow_plan };
-    Ok((
-        MaterializedView { key_columns: bound.key_columns, plan, is_temporal, dataflow_plan, ..view },
-        binder.reads_search_path,
-    ))
+    Ok((MaterializedView { key_columns: bound.key_columns, plan, is_temporal, ..view }, binder.reads_search_path))
 }
 
 /// The stored plan can be wrong, so it is no fallback.
@@ -163,11 +157,7 @@ fn build_failing_definition(item: &Item, stored: &MaterializedView, cause: &SqlE
     let message = format!("this build refuses the query of materialized view {}: {}", item.name, cause.message);
     let error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
         .with_hint("Check its query and its TIME ZONE in SHOW CREATE, and create the view again.");
-    MaterializedView {
-        plan: build_failing_plan(stored.columns.len(), error),
-        dataflow_plan: DataflowPlan::default(),
-        ..stored.clone()
-    }
+    MaterializedView { plan: build_failing_plan(stored.columns.len(), error), ..stored.clone() }
 }
 
 /// A stored plan that did not load reads nothing, so the owner's privileges would not be checked.

@@ -17,18 +17,17 @@ use super::table::check_columns;
 use crate::BindContext;
 use crate::ast::{Alias, CreateView, ObjectName, ViewOptions};
 use crate::logical::gate::gate_maintained_subqueries;
-use crate::logical::temporal::rewrite_clock_uses;
+use crate::logical::ties::remove_temporal_tie_breakers;
 use crate::optimizer::optimize;
 
 impl Binder<'_> {
     pub(super) fn bind_create_view(&mut self, definition: &CreateView) -> SqlResult<Changes> {
+        let name = self.resolve_new_name(&definition.name)?;
         let options = &definition.options;
         let time_zone = options.time_zone.unwrap_or(self.context.time_zone);
         let context = BindContext { time_zone, ..self.context.clone() };
         let environment = ViewEnvironment { time_zone, inputs: options.inputs.clone() };
         let (view, dependencies) = self.bind_view_query(definition, &context, &environment)?;
-        let name =
-            self.resolve_new_view_name(&definition.name, dependencies.iter().filter(|_| !definition.is_materialized))?;
         self.dependencies = dependencies;
         check_columns(&view.columns)?;
         let query_sql = definition.query_sql.clone();
@@ -48,7 +47,6 @@ impl Binder<'_> {
                 partition_count: options.partition_count,
                 column_timestamps: Vec::new(),
                 has_replaced_key: false,
-                dataflow_plan: Default::default(),
             })
         } else {
             ItemKind::View(View { query_sql, is_security_barrier: options.is_security_barrier, ..view })
@@ -196,7 +194,7 @@ impl Binder<'_> {
         convert_to_positions(&mut order.columns, &mut ids);
         let (mut plan, columns) = (self.finish_plan(node, &ids)?, to_result_columns(&columns));
         if is_materialized {
-            rewrite_clock_uses(&mut plan)?;
+            remove_temporal_tie_breakers(&mut plan);
         }
         Ok(View {
             columns,
@@ -249,6 +247,10 @@ pub(super) fn check_maintainable(plan: &RelationExpr, subject: &str) -> SqlResul
         for scalar in operator.list_scalars() {
             scalar.visit(&mut |expression| match expression {
                 ScalarExpr::Context(ContextValue::MzNow) => is_temporal = true,
+                ScalarExpr::Context(ContextValue::Now | ContextValue::StatementTimestamp) => refuse(
+                    "now(), current_timestamp or current_date",
+                    Some("Use a temporal filter, such as WHERE mz_now() < scanned_at + INTERVAL '15 minutes'."),
+                ),
                 ScalarExpr::Context(_) => refuse("a value that depends on the session", None),
                 ScalarExpr::Call { function, .. } if function.is_volatile() => {
                     refuse(&format!("the volatile function {function}"), None)

@@ -52,8 +52,6 @@ impl Binder<'_> {
         if self.is_inferring_types {
             self.deferred_windows.push(spec.clone());
             (spec.partition_by, spec.order_by) = (Vec::new(), Vec::new());
-            let needs_order = |bound| matches!(bound, FrameBound::Groups(_) | FrameBound::Range { .. });
-            spec.frame = spec.frame.filter(|frame| !needs_order(frame.start) && !needs_order(frame.end));
         }
         if let Some(value) = self.bind_distribution(call, &spec)? {
             return Ok(value);
@@ -61,7 +59,7 @@ impl Binder<'_> {
         let inner_clause = Clause { allows_aggregates: true, ..Clause::new("a window function call") };
         // A window reads all rows, so no `CASE` around the call guards the subqueries of its arguments.
         let outer_steps = self.take_steps();
-        let ((mut window, key_type), (mut function, scalar_type)) = self.bind_in_clause(inner_clause, |binder| {
+        let (mut window, (mut function, scalar_type)) = self.bind_in_clause(inner_clause, |binder| {
             Ok((binder.bind_window(&spec)?, binder.bind_window_call(call, spec.frame.unwrap_or(DEFAULT_FRAME))?))
         })?;
         if let WindowExpr::Aggregate(aggregate, _) = &mut function
@@ -69,7 +67,7 @@ impl Binder<'_> {
         {
             aggregate.function.kind = aggregate.function.kind.to_sequential();
         }
-        let function = self.bind_frame_offsets(function, &spec, &window, key_type)?;
+        let function = self.bind_frame_offsets(function, &spec)?;
         let id = self.allocate_column(true);
         let frame = self.get_frame();
         frame.window_steps.extend(std::mem::replace(&mut frame.steps, outer_steps));
@@ -94,19 +92,32 @@ impl Binder<'_> {
         self.read_column(id, scalar_type)
     }
 
-    /// Returns the window without functions, and the type of its last sort key.
-    fn bind_window(&mut self, spec: &WindowSpec) -> SqlResult<(Window, Option<ScalarType>)> {
+    fn bind_frame_offsets(&mut self, function: WindowExpr, spec: &WindowSpec) -> SqlResult<WindowExpr> {
+        let mut factors = [1i64, 1].map(ScalarExpr::new_literal);
+        for (factor, offset) in factors.iter_mut().zip(&spec.frame_offsets) {
+            if let Some(offset) = offset {
+                let convert = |binder: &mut Self, value| binder.coerce_argument(value, ScalarType::Int8, "ROWS");
+                *factor = self.bind_constant(offset, "ROWS", convert)?;
+            }
+        }
+        let is_constant = factors.iter().all(|factor| factor.as_literal().is_some());
+        let function = WindowExpr::VariableFrame { function: Box::new(function), factors };
+        if is_constant { function.resolve_frame() } else { Ok(function) }
+    }
+
+    fn bind_window(&mut self, spec: &WindowSpec) -> SqlResult<Window> {
         check_column_count(spec.partition_by.len() + spec.order_by.len())?;
         let partition_key = self.bind_expressions(&spec.partition_by)?.into_iter().map(|key| key.expression).collect();
-        let mut key_type = None;
         let order = spec.order_by.iter().map(|item| {
             let direction = ColumnOrder { column: 0, descending: item.descending, nulls_first: item.nulls_first };
-            let key = self.bind_expression(&item.expression)?;
-            key_type = Some(key.scalar_type);
-            Ok((key.expression, direction))
+            Ok((self.bind_expression(&item.expression)?.expression, direction))
         });
-        let order = order.collect::<SqlResult<_>>()?;
-        Ok((Window { partition_key, order, peer_order: Vec::new(), functions: Vec::new() }, key_type))
+        Ok(Window {
+            partition_key,
+            order: order.collect::<SqlResult<_>>()?,
+            peer_order: Vec::new(),
+            functions: Vec::new(),
+        })
     }
 
     fn bind_window_call(&mut self, call: &FunctionCall, frame: WindowFrame) -> SqlResult<(WindowExpr, ScalarType)> {
@@ -130,14 +141,6 @@ impl Binder<'_> {
                 let build = if name == "first_value" { WindowExpr::FirstValue } else { WindowExpr::LastValue };
                 let result_type = value.scalar_type.without_modifier();
                 Ok((build(self.coerce_value(value, result_type, CastContext::Implicit)?, frame), result_type))
-            }
-            ("nth_value", [value, position]) => {
-                let (value, position) = (self.bind_expression(value)?, self.bind_expression(position)?);
-                let (value, position) =
-                    (self.resolve_unknown(value)?, self.coerce_argument(position, ScalarType::Int4, name)?);
-                let result_type = value.scalar_type.without_modifier();
-                let value = self.coerce_value(value, result_type, CastContext::Implicit)?;
-                Ok((WindowExpr::NthValue { value, position, frame }, result_type))
             }
             (_, arguments) => Err(SqlError::unsupported(format_args!(
                 "the window function {name} with {} arguments",

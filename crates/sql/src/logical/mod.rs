@@ -8,7 +8,6 @@
 pub(crate) mod gate;
 mod keys;
 mod lower;
-pub(crate) mod temporal;
 pub(crate) mod ties;
 mod unread_calls;
 mod volatile;

@@ -7,7 +7,6 @@ use tidemark_expr::clock::uses_mz_now;
 use tidemark_expr::{Comparison, ContextValue, Function, JoinKind, RelationExpr, ScalarExpr};
 use tidemark_repr::ScalarType;
 
-use super::movement::{Movement, can_move, can_move_all};
 use super::predicates::Pushdown;
 use super::properties::trace_column;
 use super::scalar::{Constraint, is_constant};
@@ -77,7 +76,7 @@ impl Pushdown<'_> {
             let disjunctions = predicates.iter_mut().filter(|predicate| matches!(predicate, ScalarExpr::Or(_)));
             disjunctions.for_each(evaluate_settings_eagerly);
         }
-        let is_temporal = is_leakproof && self.is_maintained && hides_rows_by_time(&input);
+        let is_temporal = is_leakproof && self.keeps_temporal_barriers && hides_rows_by_time(&input);
         // A gate hides no row.
         let is_gate = is_gate_input(&input);
         let is_cheap = |predicate: &ScalarExpr| {
@@ -135,8 +134,8 @@ impl Pushdown<'_> {
             return push(self, plan, predicates);
         }
         let can_fail: fn(&ScalarExpr, &RelationExpr) -> bool = match is_leakproof {
-            true => |expression, _| !can_move(expression, Movement::BelowBarrier { is_leakproof: true }),
-            false => |expression, _| !can_move(expression, Movement::BelowBarrier { is_leakproof: false }),
+            true => |expression, _| !expression.is_leakproof(),
+            false => |expression, _| expression.can_fail(),
         };
         let (mut pushed, mut remaining, mut constants) = (Vec::new(), Vec::new(), Vec::new());
         for predicate in predicates {
@@ -330,7 +329,7 @@ fn can_split_group(expression: &ScalarExpr, input: &RelationExpr) -> bool {
 }
 
 /// Returns whether the root of `expression` is a cast or a function that can tell values such as `1.0` and `1.00` apart.
-pub(super) fn can_distinguish_equal_values(expression: &ScalarExpr) -> bool {
+fn can_distinguish_equal_values(expression: &ScalarExpr) -> bool {
     let argument_types = match expression {
         ScalarExpr::Call { function: Function::Cast(cast), .. } => vec![cast.from],
         ScalarExpr::Call { function: Function::Builtin(builtin), .. } => builtin.list_argument_types(),
@@ -352,7 +351,7 @@ fn is_filtered_collection(plan: &RelationExpr) -> bool {
     match plan {
         RelationExpr::Get { .. } => true,
         RelationExpr::Filter { input, predicates } => {
-            can_move_all(predicates, Movement::Pushdown) && is_filtered_collection(input)
+            !predicates.iter().any(ScalarExpr::is_volatile) && is_filtered_collection(input)
         }
         RelationExpr::Project { input, .. } | RelationExpr::Barrier { input, .. } => is_filtered_collection(input),
         _ => false,

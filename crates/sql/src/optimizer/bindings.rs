@@ -1,36 +1,13 @@
-//! Creation, renaming and inlining of `Let` bindings.
+//! Renaming and inlining of `Let` bindings.
 
 use std::collections::{HashMap, HashSet};
 
 use tidemark_expr::{JoinKind, LocalId, RelationExpr, ScalarExpr};
 
 use super::growth::{MAX_ADDED_NODE_COUNT, measure_plan_height};
-use super::predicates::Pushdown;
 use crate::binder::count_plan_nodes;
 use crate::limits::MAX_PLAN_DEPTH;
 use crate::logical::gate::is_gate;
-
-/// The bindings that a rewrite has created. Each may read the earlier ones.
-#[derive(Default)]
-pub(super) struct NewBindings(Vec<(LocalId, RelationExpr)>);
-
-impl NewBindings {
-    pub fn wrap_plan(self, plan: RelationExpr) -> RelationExpr {
-        let wrap_body = |body, (id, value)| RelationExpr::Let { id, value: Box::new(value), body: Box::new(body) };
-        self.0.into_iter().rfold(plan, wrap_body)
-    }
-}
-
-impl Pushdown<'_> {
-    /// Adds the optimized `value` to `bindings`, and returns a reference to it. No predicate moves through that.
-    pub(super) fn bind_plan(&mut self, value: RelationExpr, bindings: &mut NewBindings) -> RelationExpr {
-        let (id, arity) = (LocalId(self.next_local_id), value.get_arity());
-        self.next_local_id += 1;
-        self.analyzer.add_binding(id, &value);
-        bindings.0.push((id, value));
-        RelationExpr::LocalGet { id, arity }
-    }
-}
 
 /// Gives every binding a unique identifier. Inlined views reuse identifiers.
 pub(super) fn rename_bindings(plan: &mut RelationExpr) {

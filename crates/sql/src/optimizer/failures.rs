@@ -25,7 +25,7 @@ pub fn can_operator_fail(plan: &RelationExpr, catalog: &Catalog) -> bool {
     }
     match plan {
         RelationExpr::FlatMap { function, .. } => {
-            !matches!(function, TableFunction::Unnest | TableFunction::DistinctElements | TableFunction::ExpandArray)
+            !matches!(function, TableFunction::Unnest | TableFunction::ExpandArray)
         }
         RelationExpr::Reduce { input, aggregates, .. } => {
             aggregates.iter().any(|aggregate| can_aggregate_fail(aggregate, input, catalog))

@@ -26,11 +26,7 @@ fn derive_input_checks(plan: &RelationExpr, input_index: usize, inherited: Check
     let scalars = match plan {
         RelationExpr::BinaryJoin { residual, .. } if residual.iter().any(ScalarExpr::can_fail) => return None,
         RelationExpr::BinaryJoin { keys, .. } => keys.iter().map(|key| [&key.left, &key.right][input_index]).collect(),
-        RelationExpr::FlatMap { function, .. }
-            if !matches!(function, TableFunction::Unnest | TableFunction::DistinctElements) =>
-        {
-            return None;
-        }
+        RelationExpr::FlatMap { function, .. } if !matches!(function, TableFunction::Unnest) => return None,
         RelationExpr::Reduce { aggregates, .. }
             if aggregates.iter().any(|call| call.function.kind.rejects_null_key()) =>
         {

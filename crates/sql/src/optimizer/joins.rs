@@ -7,65 +7,72 @@ use std::ops::Range;
 
 use tidemark_expr::{Comparison, Function, JoinKey, JoinKind, RelationExpr, ScalarExpr};
 
-use super::flat_join::{FlatJoin, is_reorderable_join};
 use super::join_order::JoinGraph;
-use super::movement::{Movement, can_move};
-use super::outer_joins::reduce_outer_joins;
 use super::predicates::Pushdown;
 use super::scalar::{
-    Constraint, as_join_equality, derive_local_predicate, is_constant, normalize_conjuncts, propagates_null,
-    reads_only, remap_columns,
+    Constraint, as_join_equality, is_constant, is_temporal, normalize_conjuncts, propagates_null, reads_only,
+    rejects_null, remap_columns,
 };
 
-/// The parts of a [`RelationExpr::BinaryJoin`].
-#[derive(Clone)]
-pub(super) struct BinaryJoin {
-    pub kind: JoinKind,
-    /// The left and the right input.
-    pub sides: [RelationExpr; 2],
-    pub keys: Vec<JoinKey>,
-    pub residual: Vec<ScalarExpr>,
+/// The leaves of a tree of inner joins, and its predicates over their concatenated columns.
+#[derive(Default)]
+struct FlatJoin {
+    inputs: Vec<RelationExpr>,
+    ranges: Vec<Range<usize>>,
+    predicates: Vec<ScalarExpr>,
 }
 
-impl BinaryJoin {
-    /// Creates the join in which the `left_columns` are not distinct from the first right columns.
-    pub fn new_lookup(kind: JoinKind, sides: [RelationExpr; 2], left_columns: &[usize]) -> Self {
-        let build_key = |(right, left): (usize, &usize)| JoinKey {
-            left: ScalarExpr::Column(*left),
-            right: ScalarExpr::Column(right),
-            nulls_equal: true,
+impl FlatJoin {
+    /// Adds the leaves and predicates of `plan` and returns the position of each of its columns.
+    fn add_plan(&mut self, plan: RelationExpr) -> Vec<usize> {
+        let (columns, predicates): (Vec<usize>, _) = match plan {
+            RelationExpr::Join { inputs, equivalences } => {
+                let pairs = equivalences
+                    .iter()
+                    .flat_map(|class| class.iter().zip(class.iter().cycle().skip(1)).take(class.len().max(2) - 1));
+                let predicates =
+                    pairs.map(|(left, right)| ScalarExpr::new_equality(left.clone(), right.clone())).collect();
+                (inputs.into_iter().flat_map(|input| self.add_plan(input)).collect(), predicates)
+            }
+            RelationExpr::BinaryJoin { kind: JoinKind::Inner, left, right, keys, residual } => {
+                let mut columns = self.add_plan(*left);
+                let predicates = keys.into_iter().map(|key| convert_key(key, columns.len())).chain(residual).collect();
+                columns.extend(self.add_plan(*right));
+                (columns, predicates)
+            }
+            RelationExpr::Filter { input, predicates }
+                if is_inner_join(&input) && !predicates.iter().any(ScalarExpr::is_volatile) =>
+            {
+                (self.add_plan(*input), predicates)
+            }
+            RelationExpr::Project { input, columns } if is_inner_join(&input) => {
+                let positions = self.add_plan(*input);
+                return columns.into_iter().map(|column| positions[column]).collect();
+            }
+            leaf => {
+                let start = self.ranges.last().map_or(0, |range| range.end);
+                let range = start..start + leaf.get_arity();
+                self.inputs.push(leaf);
+                self.ranges.push(range.clone());
+                return range.collect();
+            }
         };
-        Self { kind, sides, keys: left_columns.iter().enumerate().map(build_key).collect(), residual: Vec::new() }
+        self.add_predicates(predicates, &columns);
+        columns
     }
 
-    /// Moves the parts out of `plan` if it is a binary join. The caller must then replace `plan`.
-    pub fn take_from(plan: &mut RelationExpr) -> Option<Self> {
-        let RelationExpr::BinaryJoin { kind, left, right, keys, residual } = plan else { return None };
-        let sides = [left.take(), right.take()];
-        Some(Self { kind: *kind, sides, keys: std::mem::take(keys), residual: std::mem::take(residual) })
-    }
-
-    /// Exchanges the inputs, and keeps the condition and the kind.
-    pub fn swap_sides(mut self) -> Self {
-        let [left_arity, right_arity] = self.sides.each_ref().map(RelationExpr::get_arity);
-        for predicate in &mut self.residual {
-            predicate.map_columns(|column| column.checked_sub(left_arity).unwrap_or(right_arity + column));
-        }
-        self.sides.reverse();
-        Self { keys: self.keys.into_iter().map(swap_key).collect(), ..self }
+    fn add_predicates(&mut self, predicates: Vec<ScalarExpr>, positions: &[usize]) {
+        let remapped = predicates.into_iter().map(|predicate| remap_columns(predicate, |column| positions[column]));
+        self.predicates.extend(remapped);
     }
 }
 
-impl From<BinaryJoin> for RelationExpr {
-    fn from(BinaryJoin { kind, sides, keys, residual }: BinaryJoin) -> Self {
-        let [left, right] = sides.map(Box::new);
-        Self::BinaryJoin { kind, left, right, keys, residual }
+fn is_inner_join(plan: &RelationExpr) -> bool {
+    match plan {
+        RelationExpr::Join { .. } | RelationExpr::BinaryJoin { kind: JoinKind::Inner, .. } => true,
+        RelationExpr::Filter { input, .. } | RelationExpr::Project { input, .. } => is_inner_join(input),
+        _ => false,
     }
-}
-
-/// Returns the whole condition of a join as predicates over the left row followed by the right row.
-pub(super) fn list_conditions(keys: Vec<JoinKey>, residual: Vec<ScalarExpr>, left_arity: usize) -> Vec<ScalarExpr> {
-    keys.into_iter().map(|key| convert_key(key, left_arity)).chain(residual).collect()
 }
 
 /// Returns `key` as a predicate over the left row followed by the right row.
@@ -92,41 +99,23 @@ pub(super) fn extract_key(predicate: &ScalarExpr, left_arity: usize) -> Option<J
 }
 
 impl Pushdown<'_> {
-    /// Returns a plan for the rows of the join `plan` that pass `predicates`.
-    pub(super) fn push_into_join(&mut self, mut plan: RelationExpr, predicates: Vec<ScalarExpr>) -> RelationExpr {
-        reduce_outer_joins(&mut plan, &predicates);
-        match plan {
-            _ if is_reorderable_join(&plan) => self.push_into_join_tree(plan, predicates),
-            RelationExpr::BinaryJoin { kind, left, right, keys, residual } => {
-                self.push_into_fixed_join(BinaryJoin { kind, sides: [*left, *right], keys, residual }, predicates)
-            }
-            other => self.push_predicates(other, predicates),
-        }
-    }
-
-    /// Flattens a tree of joins, optimizes its leaves and joins them in a good order.
-    fn push_into_join_tree(&mut self, plan: RelationExpr, predicates: Vec<ScalarExpr>) -> RelationExpr {
+    /// Flattens a tree of inner joins, optimizes its leaves and joins them in a good order.
+    pub(super) fn push_into_inner_join(&mut self, plan: RelationExpr, predicates: Vec<ScalarExpr>) -> RelationExpr {
         let mut join = FlatJoin::default();
-        let columns = join.add_plan(plan);
-        join.add_predicates(predicates, &columns);
-        let FlatJoin { mut inputs, ranges, mut predicates, mut dependent_joins } = join;
-        for (index, join) in dependent_joins.iter_mut().filter(|(_, join)| join.kind == JoinKind::Semi) {
-            predicates.extend(extract_local_predicates(&mut join.residual, &(0..ranges[*index].start)));
-        }
+        let positions = join.add_plan(plan);
+        join.add_predicates(predicates, &positions);
+        let FlatJoin { mut inputs, ranges, predicates } = join;
 
-        let has_dependent_joins = !dependent_joins.is_empty();
-        let mut graph = JoinGraph::new(ranges.clone(), dependent_joins);
+        let mut graph = JoinGraph::new(ranges.clone());
         let mut local_predicates = vec![Vec::new(); inputs.len()];
         let mut deferred = Vec::new();
         for mut predicate in normalize_conjuncts(predicates) {
-            if !graph.reads_dependent_input(&predicate) {
-                self.strengthen_equality(&mut predicate, &inputs, &ranges);
-            }
+            self.strengthen_equality(&mut predicate, &inputs, &ranges);
             match ranges.iter().position(|range| reads_only(&predicate, range)) {
-                _ if !can_move(&predicate, Movement::Pushdown) || inputs.is_empty() => deferred.push(predicate),
-                Some(index) if !graph.is_dependent(index) => local_predicates[index].push(predicate),
-                _ if !can_move(&predicate, Movement::IntoState) && !has_dependent_joins => deferred.push(predicate),
-                _ => graph.add_predicate(predicate),
+                _ if predicate.is_volatile() => deferred.push(predicate),
+                Some(index) => local_predicates[index].push(predicate),
+                None if is_temporal(&predicate) || inputs.is_empty() => deferred.push(predicate),
+                None => graph.add_predicate(predicate),
             }
         }
         self.copy_constant_guards(&mut local_predicates);
@@ -136,15 +125,11 @@ impl Pushdown<'_> {
         for (input, range) in inputs.iter().zip(&ranges) {
             self.collect_facts(input, range, &mut graph);
         }
-        for (index, (input, predicates)) in inputs.iter_mut().zip(local_predicates).enumerate() {
-            if graph.is_dependent(index) {
-                continue;
-            }
-            let range = &ranges[index];
+        for ((input, range), predicates) in inputs.iter_mut().zip(&ranges).zip(local_predicates) {
             let shift = |predicate| remap_columns(predicate, |column| column - range.start);
             // A key is evaluated only on the rows of its input, so what it implies goes no deeper if that could show.
             let (remaining, implied): (Vec<_>, Vec<_>) =
-                (graph.list_implied_predicates(index, &self.budget).into_iter())
+                (graph.list_implied_predicates(range, &self.budget).into_iter())
                     .map(shift)
                     .partition(|predicate| predicate.can_fail_for_row() || self.must_stay_above(input, predicate));
             let guards = remaining.iter().filter_map(|predicate| self.copy_as_guard(input, predicate));
@@ -152,7 +137,7 @@ impl Pushdown<'_> {
             *input = self.push_predicates(input.take(), pushed).filter(remaining);
             self.collect_facts(input, range, &mut graph);
         }
-        graph.build_tree(inputs, deferred, &columns, self)
+        graph.build_tree(inputs, &self.analyzer).filter(deferred).project(positions)
     }
 
     /// Gives every input the predicates without columns, which the first one has, so that `$1 <> 0` guards `a / $1 > 0`.
@@ -185,13 +170,37 @@ impl Pushdown<'_> {
         }
     }
 
-    /// Pushes `predicates` into a left, full, semi or anti join that keeps its position.
-    fn push_into_fixed_join(&mut self, join: BinaryJoin, predicates: Vec<ScalarExpr>) -> RelationExpr {
-        let BinaryJoin { kind, sides: [left, right], keys, mut residual } = join;
+    /// Pushes `predicates` into a left, full, semi or anti join.
+    pub(super) fn push_into_outer_join(&mut self, plan: RelationExpr, predicates: Vec<ScalarExpr>) -> RelationExpr {
+        let RelationExpr::BinaryJoin { mut kind, left, right, mut keys, residual } = plan else {
+            return plan.filter(predicates);
+        };
         let left_columns = 0..left.get_arity();
-        let (mut left_predicates, mut right_predicates) = (Vec::new(), Vec::new());
-        if kind == JoinKind::Semi {
-            left_predicates = extract_local_predicates(&mut residual, &left_columns);
+        let right_columns = left_columns.end..left_columns.end + right.get_arity();
+        let rejects = |columns| predicates.iter().any(|predicate| rejects_null(predicate, columns));
+        if kind == JoinKind::Full && rejects(&left_columns) {
+            kind = JoinKind::Left;
+        }
+        if kind.has_right_columns() && rejects(&right_columns) {
+            let join = match kind {
+                JoinKind::Full => build_right_join(*left, *right, keys, residual),
+                _ => RelationExpr::BinaryJoin { kind: JoinKind::Inner, left, right, keys, residual },
+            };
+            return self.push_predicates(join, predicates);
+        }
+
+        let (mut left_predicates, mut right_predicates, mut conditions) = (Vec::new(), Vec::new(), Vec::new());
+        for predicate in normalize_conjuncts(residual) {
+            let is_movable = kind != JoinKind::Full && !predicate.is_volatile();
+            if is_movable && reads_only(&predicate, &right_columns) {
+                right_predicates.push(remap_columns(predicate, |column| column - right_columns.start));
+            } else if is_movable && kind == JoinKind::Semi && reads_only(&predicate, &left_columns) {
+                left_predicates.push(predicate);
+            } else if let Some(key) = extract_key(&predicate, left_columns.end) {
+                keys.push(key);
+            } else {
+                conditions.push(predicate);
+            }
         }
         let mut remaining = Vec::new();
         for predicate in predicates {
@@ -206,33 +215,8 @@ impl Pushdown<'_> {
             }
         }
 
-        let left = self.push_predicates(left, left_predicates);
-        self.join_right_input(BinaryJoin { kind, sides: [left, right.filter(right_predicates)], keys, residual })
-            .filter(remaining)
-    }
-
-    /// Builds a left, full, semi or anti `join`. Its left side is optimized already, and its right side is optimized here.
-    pub(super) fn join_right_input(&mut self, join: BinaryJoin) -> RelationExpr {
-        let BinaryJoin { kind, sides: [left, right], mut keys, residual } = join;
-        let left_arity = left.get_arity();
-        let right_columns = left_arity..left_arity + right.get_arity();
-        let shift = |predicate| remap_columns(predicate, |column| column - left_arity);
-        let (mut right_predicates, mut final_predicates, mut conditions) = (Vec::new(), Vec::new(), Vec::new());
-        for predicate in normalize_conjuncts(residual) {
-            let is_movable = kind != JoinKind::Full && can_move(&predicate, Movement::Pushdown);
-            if is_movable && reads_only(&predicate, &right_columns) {
-                right_predicates.push(shift(predicate));
-            } else if let Some(key) = extract_key(&predicate, left_arity) {
-                keys.push(key);
-            } else {
-                let derived = derive_local_predicate(&predicate, &right_columns, &self.budget);
-                if let Some(derived) = derived.filter(|_| is_movable).map(shift) {
-                    let is_final = self.must_stay_above(&right, &derived);
-                    if is_final { &mut final_predicates } else { &mut right_predicates }.push(derived);
-                }
-                conditions.push(predicate);
-            }
-        }
+        let left = self.push_predicates(*left, left_predicates);
+        let mut final_predicates = Vec::new();
         for key in keys.iter_mut().filter(|_| kind != JoinKind::Full) {
             let Some(column) = key.left.as_column() else { continue };
             key.nulls_equal &= !self.analyzer.is_non_null(&left, column);
@@ -244,17 +228,10 @@ impl Pushdown<'_> {
             }
         }
         right_predicates.extend(final_predicates.iter().filter_map(|predicate| self.copy_as_guard(&right, predicate)));
-        let right = self.push_predicates(right, right_predicates).filter(final_predicates);
-        self.build_join(BinaryJoin { kind, sides: [left, right], keys, residual: conditions })
+        let right = self.push_predicates(*right, right_predicates).filter(final_predicates);
+        RelationExpr::BinaryJoin { kind, left: Box::new(left), right: Box::new(right), keys, residual: conditions }
+            .filter(remaining)
     }
-}
-
-/// Removes the conjuncts of `residual` that can filter the input with `columns` instead.
-fn extract_local_predicates(residual: &mut Vec<ScalarExpr>, columns: &Range<usize>) -> Vec<ScalarExpr> {
-    *residual = normalize_conjuncts(std::mem::take(residual));
-    residual
-        .extract_if(.., |predicate| reads_only(predicate, columns) && can_move(predicate, Movement::Pushdown))
-        .collect()
 }
 
 /// Recognizes a constraint on `coalesce(left key, right key)`, the column of `FULL JOIN ... USING`.
@@ -279,4 +256,23 @@ fn find_merged_key_constraint<'a>(
 /// Returns `key` for the join with its inputs swapped.
 pub fn swap_key(key: JoinKey) -> JoinKey {
     JoinKey { left: key.right, right: key.left, nulls_equal: key.nulls_equal }
+}
+
+/// Builds `left RIGHT JOIN right` as a left join with the inputs swapped.
+fn build_right_join(
+    left: RelationExpr,
+    right: RelationExpr,
+    keys: Vec<JoinKey>,
+    residual: Vec<ScalarExpr>,
+) -> RelationExpr {
+    let (left_arity, right_arity) = (left.get_arity(), right.get_arity());
+    let positions: Vec<usize> = (right_arity..right_arity + left_arity).chain(0..right_arity).collect();
+    RelationExpr::BinaryJoin {
+        kind: JoinKind::Left,
+        left: Box::new(right),
+        right: Box::new(left),
+        keys: keys.into_iter().map(swap_key).collect(),
+        residual: residual.into_iter().map(|predicate| remap_columns(predicate, |column| positions[column])).collect(),
+    }
+    .project(positions)
 }

@@ -5,11 +5,11 @@
 
 use std::collections::HashSet;
 
-use tidemark_expr::{Comparison, Function, LocalId, RelationExpr, ScalarExpr, WindowExpr};
+use tidemark_catalog::Catalog;
+use tidemark_expr::{Comparison, Function, JoinKind, LocalId, RelationExpr, ScalarExpr, WindowExpr};
 
 use super::barrier::BarrierPushdown;
 use super::growth::{CopyBudget, MAX_ADDED_NODE_COUNT, measure_height, substitute_definitions};
-use super::movement::{Movement, can_move};
 use super::properties::Analyzer;
 use super::scalar::{Constraint, count_nodes, is_constant, normalize_conjuncts, reads_only, remap_columns};
 use crate::binder;
@@ -30,12 +30,8 @@ pub(super) struct Pushdown<'a> {
     /// Whether each `Barrier` remains, with the comparisons of `mz_now()` that were above it.
     pub(super) keeps_barriers: bool,
     pub(super) barrier_pushdown: BarrierPushdown,
-    /// Whether the plan becomes a dataflow. A `Barrier` over a temporal filter then remains.
-    pub(super) is_maintained: bool,
-    /// Whether the branches of a disjunctive join are being planned. They are not split again.
-    pub(super) is_splitting_join: bool,
-    /// No binding has this identifier or a higher one.
-    pub(super) next_local_id: u32,
+    /// Whether a `Barrier` over a temporal filter remains.
+    pub(super) keeps_temporal_barriers: bool,
 }
 
 /// Returns whether `expression` has a cast or a function of a column, which can tell `1.0` from `1.00`.
@@ -47,30 +43,31 @@ pub(super) fn has_conversion(expression: &ScalarExpr) -> bool {
 }
 
 impl<'a> Pushdown<'a> {
-    pub(super) fn new(analyzer: Analyzer<'a>, correlated_inputs: &'a HashSet<LocalId>, is_maintained: bool) -> Self {
+    pub(super) fn new(catalog: &'a Catalog, correlated_inputs: &'a HashSet<LocalId>) -> Self {
         let budget = CopyBudget::new(MAX_PUSHED_NODE_COUNT);
         Self {
-            analyzer,
+            analyzer: Analyzer::new(catalog),
             correlated_inputs,
             budget,
             keeps_barriers: false,
             barrier_pushdown: BarrierPushdown::Leakproof,
-            is_maintained,
-            is_splitting_join: false,
-            next_local_id: 0,
+            keeps_temporal_barriers: false,
         }
     }
 
     /// Returns a plan for the rows of `plan` that pass `predicates`.
     pub(super) fn push_predicates(&mut self, plan: RelationExpr, predicates: Vec<ScalarExpr>) -> RelationExpr {
-        let (predicates, volatile): (Vec<_>, Vec<_>) =
-            normalize_conjuncts(predicates).into_iter().partition(|predicate| can_move(predicate, Movement::Pushdown));
+        let (volatile, predicates): (Vec<_>, Vec<_>) =
+            normalize_conjuncts(predicates).into_iter().partition(ScalarExpr::is_volatile);
         let plan = match plan {
             RelationExpr::Filter { input, predicates: mut own } => {
                 own.extend(predicates);
                 self.push_predicates(*input, own)
             }
-            RelationExpr::Join { .. } | RelationExpr::BinaryJoin { .. } => self.push_into_join(plan, predicates),
+            RelationExpr::Join { .. } | RelationExpr::BinaryJoin { kind: JoinKind::Inner, .. } => {
+                self.push_into_inner_join(plan, predicates)
+            }
+            RelationExpr::BinaryJoin { .. } => self.push_into_outer_join(plan, predicates),
             RelationExpr::Barrier { input, is_leakproof } => self.push_into_barrier(*input, is_leakproof, predicates),
             RelationExpr::Threshold { .. } => self.push_into_threshold(plan, predicates),
             other => self.push_into_operator(other, predicates),
@@ -97,7 +94,6 @@ impl<'a> Pushdown<'a> {
             }
             RelationExpr::Distinct { input } => {
                 **input = self.push_predicates(input.take(), predicates);
-                self.remove_repeated_matches(input);
                 let is_redundant = self.analyzer.find_unique_key(input).is_some();
                 return if is_redundant { input.take() } else { plan };
             }
@@ -138,7 +134,7 @@ fn rewrite_for_input(plan: &RelationExpr, predicate: &ScalarExpr) -> Option<Scal
             let budget = CopyBudget::new(MAX_ADDED_NODE_COUNT);
             substitute_definitions(&mut rewritten, |column| Some(&group_key[column]), &budget)?;
             let is_too_high = measure_height(&rewritten) > MAX_PLAN_DEPTH.max(measure_height(predicate));
-            return (can_move(&rewritten, Movement::Pushdown) && !is_too_high).then_some(rewritten);
+            return (!rewritten.is_volatile() && !is_too_high).then_some(rewritten);
         }
         RelationExpr::FlatMap { input, .. } => reads_only(predicate, &(0..input.get_arity())),
         RelationExpr::TopK { group_key: columns, .. } | RelationExpr::Window { partition_key: columns, .. } => {
@@ -159,23 +155,11 @@ pub(super) fn inline_expressions(
     let (mut predicate, budget) = (predicate.clone(), CopyBudget::new(MAX_ADDED_NODE_COUNT));
     while !reads_only(&predicate, &(0..input_arity)) {
         substitute_definitions(&mut predicate, |column| Some(&expressions[column.checked_sub(input_arity)?]), &budget)?;
-        if !can_move(&predicate, Movement::Pushdown) || count_nodes(&predicate) > MAX_INLINED_NODE_COUNT {
+        if predicate.is_volatile() || count_nodes(&predicate) > MAX_INLINED_NODE_COUNT {
             return None;
         }
     }
     Some(predicate)
-}
-
-/// Returns a column of positive integers and the greatest value that passes `predicate`, and whether all smaller ones do.
-pub(super) fn find_upper_bound(predicate: &ScalarExpr) -> Option<(usize, i64, bool)> {
-    let (subject, Constraint::Compare(comparison, value)) = Constraint::from_predicate(predicate)? else { return None };
-    let (column, value) = (subject.as_column()?, value.as_literal()?.as_int()?);
-    match comparison {
-        Comparison::LtEq => Some((column, value, true)),
-        Comparison::Lt => Some((column, value.saturating_sub(1), true)),
-        Comparison::Eq => Some((column, value, value <= 1)),
-        _ => None,
-    }
 }
 
 /// Turns an upper bound on `row_number()` into a `TopK` below the `Window`, which column pruning
@@ -188,9 +172,17 @@ fn limit_row_number(plan: &mut RelationExpr, predicates: &mut Vec<ScalarExpr>) {
         return;
     }
     let input_arity = input.get_arity();
-    let find_limit = |predicate| {
-        let (column, limit, is_exact) = find_upper_bound(predicate)?;
-        (column >= input_arity).then_some((limit, is_exact))
+    let find_limit = |predicate: &ScalarExpr| {
+        let (subject, Constraint::Compare(comparison, value)) = Constraint::from_predicate(predicate)? else {
+            return None;
+        };
+        let value = value.as_literal()?.as_int().filter(|_| subject.as_column() >= Some(input_arity))?;
+        match comparison {
+            Comparison::LtEq => Some((value, true)),
+            Comparison::Lt => Some((value.saturating_sub(1), true)),
+            Comparison::Eq => Some((value, value <= 1)),
+            _ => None,
+        }
     };
     let limits = predicates.iter().enumerate().filter_map(|(index, predicate)| Some((find_limit(predicate)?, index)));
     if let Some(((limit, is_exact), index)) = limits.min() {

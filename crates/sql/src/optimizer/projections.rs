@@ -2,9 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tidemark_expr::{ColumnOrder, JoinKind, LocalId, RelationExpr, ScalarExpr, WindowExpr};
-
-use super::properties::Analyzer;
+use tidemark_expr::{ColumnOrder, LocalId, RelationExpr, ScalarExpr, WindowExpr};
 
 /// A sorted set of columns. The index of a column in it is its position after pruning.
 #[derive(Clone, Default)]
@@ -51,17 +49,12 @@ impl Demand {
 
 /// Removes the unread columns below the root of `plan`, which has no n-ary `Join`.
 pub fn prune_columns(plan: RelationExpr) -> RelationExpr {
-    prune_plan(plan, None)
-}
-
-/// Like [`prune_columns`]. With an `analyzer`, it also removes each left join by a unique key whose columns are unread.
-pub(super) fn prune_plan(plan: RelationExpr, analyzer: Option<&Analyzer<'_>>) -> RelationExpr {
     let columns: Vec<usize> = (0..plan.get_arity()).collect();
-    Pruner { analyzer, binding_demands: HashMap::new() }.select_columns(plan, &columns)
+    Pruner::default().select_columns(plan, &columns)
 }
 
-struct Pruner<'a> {
-    analyzer: Option<&'a Analyzer<'a>>,
+#[derive(Default)]
+struct Pruner {
     /// The columns that the references to each binding read.
     binding_demands: HashMap<LocalId, BTreeSet<usize>>,
 }
@@ -71,7 +64,7 @@ fn retain_indexes<T>(items: &mut Vec<T>, indexes: &[usize]) {
     items.retain(|_| next_index.next().is_some_and(|index| indexes.binary_search(&index).is_ok()));
 }
 
-impl Pruner<'_> {
+impl Pruner {
     /// Returns a plan that produces exactly `columns` of `plan`.
     fn select_columns(&mut self, mut plan: RelationExpr, columns: &[usize]) -> RelationExpr {
         if let RelationExpr::Project { input, columns: sources } = plan {
@@ -184,15 +177,6 @@ impl Pruner<'_> {
     fn prune_join(&mut self, plan: &mut RelationExpr, demand: Demand) -> Demand {
         let RelationExpr::BinaryJoin { kind, left, right, keys, residual } = plan else { return demand };
         let left_arity = left.get_arity();
-        // A join without keys can exist only to raise the errors of its right input.
-        if *kind == JoinKind::Left
-            && !keys.is_empty()
-            && demand.0.iter().all(|column| *column < left_arity)
-            && self.analyzer.is_some_and(|analyzer| analyzer.has_one_match(right, keys))
-        {
-            *plan = self.select_columns(left.take(), &demand.0);
-            return demand;
-        }
         let mut columns = demand.0;
         columns.extend(keys.iter().flat_map(|key| key.right.list_columns()).map(|column| column + left_arity));
         let needed = Demand::with_expressions(&columns, keys.iter().map(|key| &key.left).chain(&*residual));

@@ -2,28 +2,23 @@
 
 use std::collections::HashMap;
 
-use tidemark_catalog::{Catalog, Statistics};
-use tidemark_expr::{Comparison, JoinKey, JoinKind, LocalId, RelationExpr, ScalarExpr};
+use tidemark_catalog::Catalog;
+use tidemark_expr::{Comparison, JoinKind, LocalId, RelationExpr, ScalarExpr};
 
-use super::cardinality::Size;
 use super::scalar::{Constraint, is_constant, rejects_null};
 
-/// The assumed size of a collection without statistics. Estimates only rank alternatives.
+/// The assumed size of every collection. Estimates only rank alternatives; there are no statistics.
 pub const COLLECTION_ROW_COUNT: f64 = 1e6;
 const SYSTEM_ROW_COUNT: f64 = 1e3;
 const EQUALITY_SELECTIVITY: f64 = 1e-3;
-pub(super) const DEFAULT_SELECTIVITY: f64 = 0.3;
+const DEFAULT_SELECTIVITY: f64 = 0.3;
 /// The assumed number of rows per group and per foreign key value.
 pub(super) const FAN_OUT: f64 = 10.0;
-/// The number of scanned rows that cost as much as one lookup with its matches.
-const LOOKUP_COST: f64 = 50.0;
 /// Bounds the facts of a column, which a chain of joins could otherwise multiply.
 const MAX_FACT_COUNT: usize = 8;
 
 /// What is known about the value of a binding.
-pub(super) struct Binding {
-    pub(super) size: Size,
-    pub(super) distinct_counts: Vec<Option<f64>>,
+struct Binding {
     facts: Vec<Vec<Constraint>>,
     is_non_null: Vec<bool>,
     unique_key: Option<Vec<usize>>,
@@ -33,27 +28,19 @@ pub(super) struct Binding {
 /// Derives properties of plans whose bindings have unique identifiers.
 pub struct Analyzer<'a> {
     catalog: &'a Catalog,
-    pub(super) statistics: &'a Statistics,
-    pub(super) bindings: HashMap<LocalId, Binding>,
+    bindings: HashMap<LocalId, Binding>,
 }
 
 impl<'a> Analyzer<'a> {
     /// Creates an analyzer without bindings.
     pub fn new(catalog: &'a Catalog) -> Self {
-        static NO_STATISTICS: Statistics = Statistics::new();
-        Self::with_statistics(catalog, &NO_STATISTICS)
-    }
-
-    pub(super) fn with_statistics(catalog: &'a Catalog, statistics: &'a Statistics) -> Self {
-        Self { catalog, statistics, bindings: HashMap::new() }
+        Self { catalog, bindings: HashMap::new() }
     }
 
     /// Records the properties of `value` for the references to `id`.
     pub fn add_binding(&mut self, id: LocalId, value: &RelationExpr) {
         let columns = 0..value.get_arity();
         let binding = Binding {
-            size: self.estimate_size(value),
-            distinct_counts: columns.clone().map(|column| self.find_distinct_count(value, column)).collect(),
             facts: columns.clone().map(|column| self.list_facts(value, column)).collect(),
             is_non_null: columns.map(|column| self.is_non_null(value, column)).collect(),
             unique_key: self.find_unique_key(value),
@@ -133,19 +120,14 @@ impl<'a> Analyzer<'a> {
                 let key = self.find_unique_key(input)?;
                 key.iter().map(|column| columns.iter().position(|selected| selected == column)).collect()
             }
-            RelationExpr::Reduce { group_key, .. } => {
-                Some((0..group_key.len()).filter(|column| group_key[*column].as_literal().is_none()).collect())
-            }
-            RelationExpr::TopK { input, group_key, limit: Some(limit), .. }
-                if *limit == ScalarExpr::new_literal(1_i64) =>
-            {
-                self.find_unique_key(input).filter(Vec::is_empty).or_else(|| Some(group_key.clone()))
-            }
+            RelationExpr::Reduce { group_key, .. } => Some((0..group_key.len()).collect()),
             RelationExpr::Distinct { input } => {
                 self.find_unique_key(input).or_else(|| Some((0..input.get_arity()).collect()))
             }
             RelationExpr::BinaryJoin { kind: JoinKind::Inner | JoinKind::Left, left, right, keys, .. } => {
-                self.has_one_match(right, keys).then(|| self.find_unique_key(left))?
+                let is_joined = |column: &usize| keys.iter().any(|key| key.right.as_column() == Some(*column));
+                let has_one_match = self.find_unique_key(right)?.iter().all(is_joined);
+                has_one_match.then(|| self.find_unique_key(left))?
             }
             RelationExpr::BinaryJoin { kind: JoinKind::Semi | JoinKind::Anti, left: input, .. }
             | RelationExpr::Let { body: input, .. }
@@ -156,62 +138,7 @@ impl<'a> Analyzer<'a> {
         }
     }
 
-    /// Returns whether `keys` select at most one row of `right`.
-    pub(super) fn has_one_match(&self, right: &RelationExpr, keys: &[JoinKey]) -> bool {
-        let is_joined = |column: &usize| keys.iter().any(|key| key.right.as_column() == Some(*column));
-        self.find_unique_key(right).is_some_and(|unique_key| unique_key.iter().all(is_joined))
-    }
-
-    /// Returns whether `column` of `plan` is the first of an index, which a lookup can reach.
-    fn is_indexed(&self, plan: &RelationExpr, column: usize) -> bool {
-        if let RelationExpr::Get { collection, .. } = plan {
-            let key = self.catalog.get_item(*collection).map(|item| item.get_key_columns());
-            let indexes = self.catalog.list_indexes(*collection).map(|(_, index)| &index.columns[..]);
-            return indexes.chain(key).any(|columns| columns.first() == Some(&column));
-        }
-        trace_column(plan, column).is_some_and(|origin| {
-            std::ptr::eq(origin.input, plan.list_inputs()[0]) && self.is_indexed(origin.input, origin.column)
-        })
-    }
-
-    /// Returns whether the rows of `plan` derive from a lookup by an index, a limit or a list.
-    fn starts_with_lookup(&self, plan: &RelationExpr) -> bool {
-        let is_lookup = |input, predicate| match Constraint::from_predicate(predicate) {
-            Some((ScalarExpr::Column(column), Constraint::Compare(Comparison::Eq, _) | Constraint::InArray(_))) => {
-                self.is_indexed(input, *column)
-            }
-            _ => false,
-        };
-        match plan {
-            RelationExpr::Values { .. } => true,
-            RelationExpr::TopK { group_key, limit: Some(_), .. } if group_key.is_empty() => true,
-            RelationExpr::Filter { input, predicates }
-                if predicates.iter().any(|predicate| is_lookup(input, predicate)) =>
-            {
-                true
-            }
-            _ => plan.list_inputs().first().is_some_and(|input| self.starts_with_lookup(input)),
-        }
-    }
-
-    /// Estimates the rows of `subquery`, if a query should look them up in one of `columns` of `plan` instead of scanning it.
-    pub(super) fn estimate_lookup_count(
-        &self,
-        plan: &RelationExpr,
-        mut columns: impl Iterator<Item = usize>,
-        subquery: &RelationExpr,
-    ) -> Option<f64> {
-        let is_measured_small = || {
-            let [size, subquery_size] = [plan, subquery].map(|input| self.estimate_size(input));
-            size.is_measured && subquery_size.is_measured && subquery_size.row_count * LOOKUP_COST < size.row_count
-        };
-        let is_cheaper = (self.starts_with_lookup(subquery) || is_measured_small())
-            && !self.starts_with_lookup(plan)
-            && columns.any(|column| self.is_indexed(plan, column));
-        is_cheaper.then(|| self.estimate_rows(subquery))
-    }
-
-    /// Estimates the number of rows without statistics.
+    /// Estimates the number of rows.
     pub fn estimate_rows(&self, plan: &RelationExpr) -> f64 {
         let row_count = match plan {
             RelationExpr::Values { rows, .. } => rows.len() as f64,

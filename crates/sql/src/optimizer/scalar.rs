@@ -1,15 +1,10 @@
 //! Analyses and rewrites of scalar expressions that planning needs.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use tidemark_expr::{Comparison, ContextValue, Function, ScalarExpr};
 
 use super::growth::CopyBudget;
-use super::movement::{Movement, can_move};
-
-/// The search for repeated conjuncts is quadratic, so a longer negated disjunction stays one predicate.
-const MAX_NEGATED_BRANCH_COUNT: usize = 8;
 
 /// A comparison of some subject with a value that is constant during one execution.
 /// It is never true for a NULL subject.
@@ -105,48 +100,12 @@ pub(super) fn as_join_equality(predicate: &ScalarExpr) -> Option<(&ScalarExpr, &
         Function::IsNotDistinct => true,
         _ => return None,
     };
-    can_move(predicate, Movement::IntoState).then_some((arguments.first()?, arguments.get(1)?, nulls_equal))
-}
-
-/// Some columns of a row.
-pub(super) trait ColumnSet {
-    fn has_column(&self, column: usize) -> bool;
-}
-
-impl ColumnSet for Range<usize> {
-    fn has_column(&self, column: usize) -> bool {
-        self.contains(&column)
-    }
-}
-
-impl ColumnSet for BTreeSet<usize> {
-    fn has_column(&self, column: usize) -> bool {
-        self.contains(&column)
-    }
-}
-
-/// Returns a predicate on `columns` alone that the disjunction `predicate` implies, if each branch restricts them.
-pub(super) fn derive_local_predicate(
-    predicate: &ScalarExpr,
-    columns: &Range<usize>,
-    budget: &CopyBudget,
-) -> Option<ScalarExpr> {
-    let derive_operand = |operand| derive_local_predicate(operand, columns, budget);
-    match predicate {
-        ScalarExpr::Or(operands) => operands.iter().map(derive_operand).collect::<Option<_>>().map(ScalarExpr::Or),
-        ScalarExpr::And(operands) => {
-            let conjuncts = Vec::from_iter(operands.iter().filter_map(derive_operand));
-            (!conjuncts.is_empty()).then_some(ScalarExpr::And(conjuncts))
-        }
-        _ if reads_only(predicate, columns) && can_move(predicate, Movement::Speculation) => {
-            budget.charge_expressions([predicate]).map(|()| predicate.clone())
-        }
-        _ => None,
-    }
+    let is_stable = !predicate.is_volatile() && !is_temporal(predicate);
+    is_stable.then_some((arguments.first()?, arguments.get(1)?, nulls_equal))
 }
 
 /// Returns whether `predicate` cannot be TRUE for a row in which all `columns` are NULL.
-pub(super) fn rejects_null(predicate: &ScalarExpr, columns: &impl ColumnSet) -> bool {
+pub(super) fn rejects_null(predicate: &ScalarExpr, columns: &Range<usize>) -> bool {
     match predicate {
         ScalarExpr::And(operands) => operands.iter().any(|operand| rejects_null(operand, columns)),
         ScalarExpr::Or(operands) => operands.iter().all(|operand| rejects_null(operand, columns)),
@@ -163,9 +122,9 @@ pub(super) fn rejects_null(predicate: &ScalarExpr, columns: &impl ColumnSet) -> 
 }
 
 /// Returns whether `expression` is NULL for every row in which all `columns` are NULL.
-pub(super) fn propagates_null(expression: &ScalarExpr, columns: &impl ColumnSet) -> bool {
+pub(super) fn propagates_null(expression: &ScalarExpr, columns: &Range<usize>) -> bool {
     match expression {
-        ScalarExpr::Column(column) => columns.has_column(*column),
+        ScalarExpr::Column(column) => columns.contains(column),
         ScalarExpr::Call { function, arguments } => {
             function.is_strict() && arguments.iter().any(|argument| propagates_null(argument, columns))
         }
@@ -193,10 +152,7 @@ fn add_conjuncts(predicate: ScalarExpr, conjuncts: &mut Vec<ScalarExpr>) {
         ScalarExpr::Call { function: Function::IsTrue, arguments } => {
             arguments.into_iter().for_each(|operand| add_conjuncts(operand, conjuncts));
         }
-        _ if !can_move(&predicate, Movement::Pushdown) => conjuncts.push(predicate),
-        _ if let Some(simpler) = remove_negation(&predicate).or_else(|| merge_null_tests(&predicate)) => {
-            add_conjuncts(simpler, conjuncts)
-        }
+        _ if predicate.is_volatile() => conjuncts.push(predicate),
         ScalarExpr::Or(operands) => {
             let (common, disjunction) = factor_disjunction(operands);
             common.into_iter().for_each(|operand| add_conjuncts(operand, conjuncts));
@@ -204,35 +160,6 @@ fn add_conjuncts(predicate: ScalarExpr, conjuncts: &mut Vec<ScalarExpr>) {
         }
         _ => add_conjunct(predicate, conjuncts),
     }
-}
-
-/// Returns `predicate` without the `NOT` at its root, where that can reveal an equality. `IS NOT DISTINCT FROM` has two.
-fn remove_negation(predicate: &ScalarExpr) -> Option<ScalarExpr> {
-    let ScalarExpr::Call { function: Function::Not, arguments } = predicate else { return None };
-    let is_negative = |operand: &ScalarExpr| {
-        matches!(operand, ScalarExpr::Call { function: Function::Not | Function::Compare(Comparison::NotEq), .. })
-    };
-    match arguments.first()? {
-        ScalarExpr::Call { function: Function::Not, arguments } => arguments.first().cloned(),
-        ScalarExpr::Call { function: Function::Compare(Comparison::NotEq), arguments } => {
-            Some(ScalarExpr::new_call(Function::Compare(Comparison::Eq), arguments.clone()))
-        }
-        ScalarExpr::Or(operands) if operands.len() <= MAX_NEGATED_BRANCH_COUNT && operands.iter().any(is_negative) => {
-            Some(ScalarExpr::And(operands.iter().cloned().map(ScalarExpr::new_not).collect()))
-        }
-        _ => None,
-    }
-}
-
-/// Rewrites `a = b OR (a IS NULL AND b IS NULL)` as `a IS NOT DISTINCT FROM b`, which is TRUE for the same rows.
-fn merge_null_tests(predicate: &ScalarExpr) -> Option<ScalarExpr> {
-    let ScalarExpr::Or(branches) = predicate else { return None };
-    let ([ScalarExpr::And(tests), equality] | [equality, ScalarExpr::And(tests)]) = &branches[..] else { return None };
-    let (Comparison::Eq, first, second) = equality.as_comparison()? else { return None };
-    let operands = vec![first.clone(), second.clone()];
-    let is_tested = |operand: &ScalarExpr| tests.contains(&ScalarExpr::new_is_null(operand.clone()));
-    (tests.len() == 2 && first != second && operands.iter().all(is_tested))
-        .then(|| ScalarExpr::new_call(Function::IsNotDistinct, operands))
 }
 
 fn add_conjunct(predicate: ScalarExpr, conjuncts: &mut Vec<ScalarExpr>) {

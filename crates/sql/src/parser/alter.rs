@@ -66,28 +66,11 @@ impl Parser<'_> {
         } else {
             self.parse_list(|parser| match item_type == ItemType::Table && parser.accept("add") {
                 true => parser.parse_additions(),
-                false
-                    if item_type == ItemType::Table
-                        && parser.is_at(&["set", "("])
-                        && parser.peek_at(2) != "partitions" =>
-                {
-                    parser.parse_option_changes()
-                }
                 false => Ok(vec![parser.parse_alter_action(item_type)?]),
             })?
             .concat()
         };
         Ok(Ddl::AlterItem { item_type, name, if_exists, actions })
-    }
-
-    fn parse_option_changes(&mut self) -> SqlResult<Vec<AlterAction>> {
-        self.expect("set")?;
-        let TableOptions { retain_history_ms, ttl } = self.parse_table_options()?;
-        Ok(retain_history_ms
-            .map(AlterAction::SetRetainHistory)
-            .into_iter()
-            .chain(ttl.map(Some).map(AlterAction::SetTtl))
-            .collect())
     }
 
     fn parse_rename(&mut self) -> SqlResult<AlterAction> {
@@ -112,14 +95,12 @@ impl Parser<'_> {
             AlterAction::SetCluster(self.parse_identifier()?)
         } else if is_view && self.accept_all(&["reset", "(", "partitions", ")"]) {
             AlterAction::SetPartitionCount(None)
-        } else if (is_table || is_view) && self.peek_at(2) == "partitions" && self.accept("set") {
+        } else if is_view && self.peek_at(2) == "partitions" && self.accept("set") {
             AlterAction::SetPartitionCount(Some(self.parse_parenthesized(Self::parse_partitions_option)?))
         } else if (is_table || is_view) && self.accept_all(&["reset", "(", "retain", "history", ")"]) {
             AlterAction::SetRetainHistory(0)
-        } else if is_view && self.peek_at(1) == "(" && self.accept("set") {
-            AlterAction::SetRetainHistory(self.parse_parenthesized(Self::parse_retain_history_option)?)
-        } else if is_table && self.accept_all(&["reset", "(", "ttl", ")"]) {
-            AlterAction::SetTtl(None)
+        } else if (is_table || is_view) && self.peek_at(1) == "(" && self.accept("set") {
+            AlterAction::SetRetainHistory(self.parse_retain_history()?)
         } else if is_table && self.accept("alter") {
             self.accept("column");
             let name = self.parse_identifier()?;

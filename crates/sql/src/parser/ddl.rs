@@ -53,11 +53,7 @@ impl Parser<'_> {
     }
 
     fn parse_create(&mut self) -> SqlResult<Ddl> {
-        let (or_replace, is_temporary) = (self.accept_all(&["or", "replace"]), self.accept_temporary());
-        self.parse_created_object(or_replace)?.with_persistence(is_temporary)
-    }
-
-    fn parse_created_object(&mut self, or_replace: bool) -> SqlResult<Ddl> {
+        let or_replace = self.accept_all(&["or", "replace"]);
         let is_user = self.peek() == "user";
         let object_type = self.parse_object_type("CREATE")?;
         if let ObjectType::Item(ItemType::Index) = object_type {
@@ -115,22 +111,8 @@ impl Parser<'_> {
     }
 
     /// Parses `(RETAIN HISTORY [=] FOR 'duration')`.
-    pub(super) fn parse_table_options(&mut self) -> SqlResult<TableOptions> {
-        let mut options = TableOptions::default();
-        self.parse_parenthesized_list(|parser| {
-            let is_repeated = match parser.accept_all(&["ttl", "="]) {
-                true => options.ttl.replace(Box::new(parser.parse_expression()?)).is_some(),
-                false => options.retain_history_ms.replace(parser.parse_retain_history_option()?).is_some(),
-            };
-            match is_repeated {
-                true => Err(SqlError::new(
-                    SqlState::INVALID_PARAMETER_VALUE,
-                    "an option of the table is specified more than once",
-                )),
-                false => Ok(()),
-            }
-        })?;
-        Ok(options)
+    pub(super) fn parse_retain_history(&mut self) -> SqlResult<u64> {
+        self.parse_parenthesized(Self::parse_retain_history_option)
     }
 
     pub(super) fn parse_retain_history_option(&mut self) -> SqlResult<u64> {
@@ -187,32 +169,16 @@ impl Parser<'_> {
     fn parse_create_table(&mut self, if_not_exists: bool) -> SqlResult<Ddl> {
         let name = self.parse_object_name()?;
         let has_column_names = self.peek() == "(" && matches!(self.peek_at(2), "," | ")");
-        if has_column_names || matches!(self.peek(), "as" | "with" | "on") {
+        if has_column_names || matches!(self.peek(), "as" | "with") {
             let columns = self.parse_optional_columns()?;
-            let options = self.parse_after(&["with"], Self::parse_table_options)?.unwrap_or_default();
-            let is_dropped = self.parse_on_commit()?;
+            let retain_history_ms = self.parse_after(&["with"], Self::parse_retain_history)?.unwrap_or(0);
             self.expect("as")?;
             let (query, query_sql) = self.parse_with_text(Self::parse_query)?;
             let (query_sql, with_data) = (query_sql.to_owned(), self.parse_with_data()?);
-            let table = CreateTableAs { name, if_not_exists, columns, options, query, query_sql, with_data };
-            return Ok(Ddl::CreateTableAs(table).with_drop_on_commit(is_dropped));
+            let table = CreateTableAs { name, if_not_exists, columns, retain_history_ms, query, query_sql, with_data };
+            return Ok(Ddl::CreateTableAs(table));
         }
         self.refuse_keywords("CREATE TABLE ...", &["of", "partition"])?;
-        let (columns, constraints) = self.parse_table_elements()?;
-        let mut options = self.parse_after(&["with"], Self::parse_table_options)?;
-        let partitioning = self.parse_after(&["partition", "by"], Self::parse_partitioning)?;
-        if options.is_none() {
-            options = self.parse_after(&["with"], Self::parse_table_options)?;
-        }
-        let is_dropped = self.parse_on_commit()?;
-        self.refuse_keywords("CREATE TABLE ...", &["inherits", "using", "tablespace", "on", "as"])?;
-        let options = options.unwrap_or_default();
-        let table = CreateTable { name, if_not_exists, columns, constraints, partitioning, options };
-        Ok(Ddl::CreateTable(table).with_drop_on_commit(is_dropped))
-    }
-
-    /// Parses the parenthesized columns and constraints of a table.
-    pub(super) fn parse_table_elements(&mut self) -> SqlResult<(Vec<ColumnDefinition>, Vec<Constraint>)> {
         let (mut columns, mut constraints) = (Vec::new(), Vec::new());
         if !self.accept_all(&["(", ")"]) {
             self.parse_parenthesized_list(|parser| {
@@ -226,7 +192,14 @@ impl Parser<'_> {
                 Ok(())
             })?;
         }
-        Ok((columns, constraints))
+        let mut retain_history_ms = self.parse_after(&["with"], Self::parse_retain_history)?;
+        let partitioning = self.parse_after(&["partition", "by"], Self::parse_partitioning)?;
+        if retain_history_ms.is_none() {
+            retain_history_ms = self.parse_after(&["with"], Self::parse_retain_history)?;
+        }
+        self.refuse_keywords("CREATE TABLE ...", &["inherits", "using", "tablespace", "on", "as"])?;
+        let retain_history_ms = retain_history_ms.unwrap_or(0);
+        Ok(Ddl::CreateTable(CreateTable { name, if_not_exists, columns, constraints, partitioning, retain_history_ms }))
     }
 
     /// Parses `[WITH [NO] DATA]`, and returns false for `NO`.

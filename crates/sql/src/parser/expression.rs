@@ -226,17 +226,7 @@ impl<'a> Parser<'a> {
                     right: Box::new(Expr::new_call("similar_to_escape", arguments)),
                 }
             }
-            _ => match (*operand, self.parse_primary()?) {
-                (Expr::Row(left), Expr::Row(right)) if left.len() == 2 && right.len() == 2 => {
-                    Expr::new_call("overlaps", [left, right].concat())
-                }
-                _ => {
-                    return Err(SqlError::new(
-                        SqlState::SYNTAX_ERROR,
-                        "each side of OVERLAPS must be a row of two values",
-                    ));
-                }
-            },
+            _ => return Err(SqlError::unsupported("OVERLAPS")),
         };
         Ok(result.negate_if(is_negated))
     }

@@ -7,7 +7,6 @@ mod alter;
 pub(crate) mod collation;
 mod ddl;
 mod expression;
-mod fingerprint;
 mod grant;
 mod grouping;
 pub(crate) mod keywords;
@@ -19,11 +18,9 @@ mod references;
 mod session;
 mod source;
 mod statement;
-mod temporary;
 mod types;
 mod utility;
 mod view;
-mod window_frame;
 mod write;
 
 use lexer::{Token, TokenKind, Tokens};
@@ -35,7 +32,6 @@ use tidemark_repr::{SqlError, SqlResult, SqlState};
 use crate::Statement;
 use crate::ast::{Expr, ObjectName, Query};
 use crate::limits::{MAX_IDENTIFIER_BYTES, MAX_NESTING_DEPTH, MAX_STATEMENT_BYTES, build_limit_error};
-pub use fingerprint::Fingerprint;
 
 /// Parses statements that are separated by semicolons. Empty statements are skipped.
 pub fn parse(text: &str) -> SqlResult<Vec<Statement>> {
@@ -57,10 +53,6 @@ pub fn parse(text: &str) -> SqlResult<Vec<Statement>> {
 /// Parses the text of a `regclass` value.
 pub(crate) fn parse_object_name(text: &str) -> SqlResult<ObjectName> {
     parse_completely(text, |parser| parser.parse_object_name())
-}
-
-pub(crate) fn parse_type_name(text: &str) -> SqlResult<tidemark_repr::ScalarType> {
-    parse_completely(text, |parser| parser.parse_type())
 }
 
 pub(crate) fn parse_expression(text: &str) -> SqlResult<Expr> {

@@ -1,5 +1,6 @@
 //! Literals, names, function calls and the expressions that keywords introduce.
 
+use tidemark_expr::{FrameBound, WindowFrame};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
 use super::Reference;
@@ -88,12 +89,10 @@ impl Parser<'_> {
     }
 
     fn parse_typed_literal(&mut self) -> SqlResult<Expr> {
-        let has_modifier = self.peek_at(1) == "(" || self.peek_at(1) == "varying" && self.peek_at(2) == "(";
         let (declared_type, text) = (self.parse_element_type()?, self.parse_string()?);
         let target = match declared_type {
             ScalarType::Interval => self.parse_interval_qualifier()?,
             ScalarType::QualifiedInterval(_) => declared_type,
-            _ if has_modifier => declared_type,
             _ => declared_type.without_modifier(),
         };
         Ok(Expr::Cast { operand: Box::new(Expr::String(text)), target })
@@ -190,11 +189,54 @@ impl Parser<'_> {
         let base = if has_base { Some(self.parse_identifier()?) } else { None };
         let partition_by = self.parse_list_after(&["partition", "by"], Self::parse_expression)?;
         let order_by = self.parse_order_by()?;
-        let (has_frame, mut frame_offsets) = (matches!(self.peek(), "rows" | "range" | "groups"), [None, None]);
+        let (has_frame, mut frame_offsets) = (matches!(self.peek(), "rows" | "range"), [None, None]);
         let frame = has_frame.then(|| self.parse_frame(&mut frame_offsets)).transpose()?;
-        self.refuse_keywords("the window frame option", &["exclude"])?;
+        self.refuse_keywords("the window frame option", &["groups", "exclude"])?;
         self.expect(")")?;
         Ok(WindowSpec { base, partition_by, order_by, frame, frame_offsets })
+    }
+
+    fn parse_frame(&mut self, offsets: &mut [Option<Box<Expr>>; 2]) -> SqlResult<WindowFrame> {
+        let is_rows = self.advance() == "rows";
+        let current_row = if is_rows { FrameBound::Rows(0) } else { FrameBound::Peers };
+        let has_end = self.accept("between");
+        let start = self.parse_frame_bound(current_row, "preceding", &mut offsets[0])?;
+        let mut end = current_row;
+        if has_end {
+            self.expect("and")?;
+            end = self.parse_frame_bound(current_row, "following", &mut offsets[1])?;
+        }
+        if matches!((start, end), (FrameBound::Rows(first), FrameBound::Rows(last)) if first.signum() > last.signum()) {
+            return Err(SqlError::new(SqlState::WINDOWING_ERROR, "the window frame ends before it starts"));
+        }
+        Ok(WindowFrame { start, end })
+    }
+
+    fn parse_frame_bound(
+        &mut self,
+        current_row: FrameBound,
+        unbounded_direction: &str,
+        offset: &mut Option<Box<Expr>>,
+    ) -> SqlResult<FrameBound> {
+        if self.accept("unbounded") {
+            return self.expect(unbounded_direction).map(|()| FrameBound::Unbounded);
+        }
+        if self.accept_all(&["current", "row"]) {
+            return Ok(current_row);
+        }
+        if current_row == FrameBound::Peers {
+            return Err(SqlError::unsupported("a RANGE frame with an offset"));
+        }
+        let expression = self.parse_expression()?;
+        let literal = if let Expr::Number(text) = &expression { text.parse::<i64>().ok() } else { None };
+        let distance = literal.filter(|distance| *distance >= 0).unwrap_or_else(|| {
+            *offset = Some(Box::new(expression));
+            1
+        });
+        if self.accept("preceding") {
+            return Ok(FrameBound::Rows(-distance));
+        }
+        self.expect("following").map(|()| FrameBound::Rows(distance))
     }
 
     fn parse_case(&mut self) -> SqlResult<Expr> {
@@ -232,11 +274,8 @@ impl Parser<'_> {
     fn parse_substring(&mut self) -> SqlResult<Expr> {
         let mut arguments = self.parse_list(Self::parse_expression)?;
         if arguments.len() == 1 {
-            let mut start = self.parse_after(&["from"], Self::parse_expression)?;
+            let start = self.parse_after(&["from"], Self::parse_expression)?;
             let length = self.parse_after(&["for"], Self::parse_expression)?;
-            if start.is_none() {
-                start = self.parse_after(&["from"], Self::parse_expression)?;
-            }
             arguments.extend(start.or_else(|| length.is_some().then(|| Expr::Number("1".to_owned()))));
             arguments.extend(length);
         }

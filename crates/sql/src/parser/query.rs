@@ -1,6 +1,6 @@
 //! Queries and `FROM` clauses.
 
-use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
+use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::Reference;
 use super::expression::Precedence;
@@ -23,7 +23,6 @@ fn merge_nested_query(outer: &mut Query) {
     }
     outer.order_by.append(&mut inner.order_by);
     outer.limit = outer.limit.take().or(inner.limit.take());
-    outer.with_ties |= inner.with_ties;
     outer.offset = outer.offset.take().or(inner.offset.take());
     outer.body = std::mem::replace(&mut inner.body, QueryBody::Values(Vec::new()));
 }
@@ -137,7 +136,6 @@ impl Parser<'_> {
                 self.accept_any(&["row", "rows"]);
             } else if query.limit.is_none() && self.accept("fetch") {
                 query.limit = Some(self.parse_fetch_count()?);
-                query.with_ties = self.accept_all(&["with", "ties"]) || self.expect("only").map(|()| false)?;
             } else {
                 return Ok(());
             }
@@ -155,7 +153,10 @@ impl Parser<'_> {
         if !self.accept("row") {
             self.expect("rows")?;
         }
-        Ok(count)
+        if self.is_at(&["with", "ties"]) {
+            return Err(SqlError::unsupported("FETCH ... WITH TIES").with_hint("Filter on rank() instead."));
+        }
+        self.expect("only").map(|()| count)
     }
 
     pub(super) fn parse_order_by(&mut self) -> SqlResult<Vec<OrderItem>> {
@@ -297,20 +298,6 @@ impl Parser<'_> {
         Ok(Some(Alias { name: self.parse_identifier()?, columns: self.parse_optional_columns()? }))
     }
 
-    /// Parses `[AS] [alias] (column type, ...)` if that follows.
-    fn parse_column_definitions(&mut self) -> SqlResult<Option<(Option<String>, Vec<Column>)>> {
-        let keyword_count = usize::from(self.peek() == "as");
-        let list_distance = keyword_count + usize::from(self.peek_at(keyword_count) != "(");
-        let has_types = self.peek_at(list_distance) == "(" && !matches!(self.peek_at(list_distance + 2), "," | ")");
-        if !has_types || !(self.accept_alias_keyword() || self.is_at_identifier()) {
-            return Ok(None);
-        }
-        let name = (self.peek() != "(").then(|| self.parse_identifier()).transpose()?;
-        let columns =
-            self.parse_parenthesized_list(|parser| Ok(Column::new(parser.parse_identifier()?, parser.parse_type()?)))?;
-        Ok(Some((name, columns)))
-    }
-
     pub(super) fn parse_table_ref(&mut self) -> SqlResult<TableRef> {
         self.parse_nested(|parser| {
             let mut left = parser.parse_table_primary()?;
@@ -382,9 +369,6 @@ impl Parser<'_> {
         let name = self.parse_object_name()?;
         if self.peek() == "(" {
             let call = self.parse_call(name.schema.as_deref(), name.name)?;
-            if let Some((name, columns)) = self.parse_column_definitions()? {
-                return Ok(TableRef::RecordFunction { name: name.unwrap_or_else(|| call.name.clone()), call, columns });
-            }
             let with_ordinality = self.accept_all(&["with", "ordinality"]);
             return Ok(TableRef::Function { call, with_ordinality, alias: self.parse_alias()? });
         }

@@ -26,8 +26,9 @@ impl Parser<'_> {
             "reset" if self.accept("all") => SessionCommand::ResetAll,
             "reset" => SessionCommand::Set { name: self.parse_setting_name()?, value: None, is_local: false },
             "discard" if self.accept("all") => SessionCommand::DiscardAll,
-            "discard" if self.accept_any(&["temp", "temporary"]) => SessionCommand::DiscardTemporary,
-            "discard" if self.accept_any(&["plans", "sequences"]) => SessionCommand::NoOp("DISCARD"),
+            "discard" if self.accept_any(&["plans", "sequences", "temp", "temporary"]) => {
+                SessionCommand::NoOp("DISCARD")
+            }
             keyword @ ("fetch" | "move") => self.parse_fetch(keyword == "move")?,
             "close" => SessionCommand::Close(self.parse_name_or_all()?),
             "deallocate" => {

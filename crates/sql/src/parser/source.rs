@@ -1,16 +1,10 @@
 //! DDL of secrets, connections and sources.
 
-use tidemark_catalog::{
-    Connection, Envelope, KafkaConnection, PostgresConnection, SaslOptions, Secret, SourceOp, SslMode, Upstream,
-};
+use tidemark_catalog::{PostgresConnection, Secret, SourceOp, SslMode, Upstream};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use super::{Parser, TokenKind};
 use crate::ast::{SourceAction, SourceDdl, SourceObject, TableList};
-
-/// The limit of Kafka.
-const MAX_TOPIC_LENGTH: usize = 249;
-const SASL_MECHANISMS: [&str; 3] = ["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"];
 
 fn build_option_error(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
@@ -60,16 +54,18 @@ impl Parser<'_> {
             }
             (_, SourceObject::Connection) => {
                 self.expect("to")?;
-                let connection = if self.accept("kafka") {
-                    Connection::Kafka(self.parse_kafka_connection()?)
-                } else {
-                    self.expect("postgres")?;
-                    Connection::Postgres(self.parse_postgres_connection()?)
-                };
+                self.refuse_keywords("a connection to", &["kafka"])?;
+                self.expect("postgres")?;
+                let connection = self.parse_postgres_connection()?;
                 let tag = if is_new { "CREATE CONNECTION" } else { "ALTER CONNECTION" };
                 (tag, SourceOp::SetConnection { name, connection, is_new }.into())
             }
-            ("create", SourceObject::Source) => ("CREATE SOURCE", self.parse_source_definition()?),
+            ("create", SourceObject::Source) => {
+                let upstream = self.parse_upstream()?;
+                self.expect("for")?;
+                let tables = if self.accept_all(&["all", "tables"]) { None } else { Some(self.parse_table_list()?) };
+                ("CREATE SOURCE", SourceAction::Create { upstream, tables })
+            }
             _ if self.accept("resume") => ("ALTER SOURCE", SourceOp::Resume { name }.into()),
             _ if self.accept("refresh") => ("ALTER SOURCE", SourceOp::Refresh { name, token: 0 }.into()),
             _ if self.accept("add") => ("ALTER SOURCE", SourceAction::AddTables(self.parse_table_list()?)),
@@ -78,54 +74,12 @@ impl Parser<'_> {
         Ok(SourceDdl { tag, object, name: object_name, skip_if_exists: is_optional.then_some(is_new), action })
     }
 
-    fn parse_source_definition(&mut self) -> SqlResult<SourceAction> {
-        let (columns, constraints) = if self.peek() == "(" { self.parse_table_elements()? } else { Default::default() };
-        let (upstream, mut tables) = (self.parse_upstream()?, None);
-        if upstream.is_topic() == columns.is_empty() {
-            return Err(build_option_error(
-                "a source from KAFKA or KEY VALUE needs a list of columns, and the others have none",
-            ));
-        }
-        if !upstream.is_topic() && !self.accept_all(&["for", "all", "tables"]) {
-            self.expect("for")?;
-            tables = Some(self.parse_table_list()?);
-        }
-        Ok(SourceAction::Create { upstream, tables, columns, constraints })
-    }
-
-    fn parse_kafka_upstream(&mut self) -> SqlResult<Upstream> {
-        let connection = self.parse_identifier()?;
-        let topic =
-            self.parse_parenthesized(|parser| parser.expect("topic").and_then(|()| parser.parse_option_text()))?;
-        let is_legal = |character: char| character.is_ascii_alphanumeric() || "._-".contains(character);
-        if !(1..=MAX_TOPIC_LENGTH).contains(&topic.len()) || !topic.chars().all(is_legal) {
-            return Err(build_option_error(format!("\"{topic}\" is not a valid name of a topic")));
-        }
-        self.expect("format")?;
-        if !self.accept("json") {
-            return Err(self.build_unsupported_error("FORMAT"));
-        }
-        let envelope = if !self.accept("envelope") || self.accept("none") {
-            Envelope::None
-        } else if self.accept("upsert") {
-            Envelope::Upsert
-        } else {
-            self.expect("debezium").map(|()| Envelope::Debezium)?
-        };
-        Ok(Upstream::Kafka { connection, topic, envelope })
-    }
-
     fn parse_upstream(&mut self) -> SqlResult<Upstream> {
         self.expect("from")?;
         if self.accept_all(&["load", "generator", "counter"]) {
             return Ok(Upstream::Counter);
         }
-        if self.accept_all(&["load", "generator", "key", "value"]) {
-            return Ok(Upstream::KeyValue);
-        }
-        if self.accept_all(&["kafka", "connection"]) {
-            return self.parse_kafka_upstream();
-        }
+        self.refuse_keywords("a source from", &["kafka"])?;
         self.expect_all(&["postgres", "connection"])?;
         let connection = self.parse_identifier()?;
         let publication =
@@ -143,66 +97,6 @@ impl Parser<'_> {
     fn parse_option_text(&mut self) -> SqlResult<String> {
         self.accept("=");
         self.parse_string()
-    }
-
-    fn parse_secret_name(&mut self) -> SqlResult<String> {
-        self.accept("=");
-        if !self.accept("secret") || self.peek_kind() == TokenKind::String {
-            return Err(build_option_error("PASSWORD must name a secret")
-                .with_hint("Use CREATE SECRET name, and PASSWORD SECRET name."));
-        }
-        self.parse_identifier()
-    }
-
-    fn parse_kafka_connection(&mut self) -> SqlResult<KafkaConnection> {
-        let [mut brokers, mut protocol, mut certificate_authority, mut mechanism, mut user, mut secret] =
-            [const { None }; 6];
-        self.parse_parenthesized_list(|parser| {
-            if parser.accept("broker") {
-                brokers = Some(parser.parse_option_text()?);
-            } else if parser.accept("brokers") {
-                parser.accept("=");
-                brokers = Some(parser.parse_parenthesized_list(Self::parse_string)?.join(","));
-            } else if parser.accept_all(&["security", "protocol"]) {
-                protocol = Some(parser.parse_option_text()?.to_uppercase());
-            } else if parser.accept_all(&["ssl", "certificate", "authority"]) {
-                certificate_authority = Some(parser.parse_option_text()?);
-            } else if parser.accept_all(&["sasl", "mechanisms"]) || parser.accept_all(&["sasl", "mechanism"]) {
-                mechanism = Some(parser.parse_option_text()?.to_uppercase());
-            } else if parser.accept_all(&["sasl", "username"]) {
-                user = Some(parser.parse_option_text()?);
-            } else if parser.accept_all(&["sasl", "password"]) {
-                secret = Some(parser.parse_secret_name()?);
-            } else {
-                return Err(parser.build_unsupported_error("the connection option"));
-            }
-            Ok(())
-        })?;
-        let sasl = match (mechanism, user, secret) {
-            (None, None, None) => None,
-            (Some(mechanism), Some(user), Some(password_secret)) if SASL_MECHANISMS.contains(&mechanism.as_str()) => {
-                Some(SaslOptions { mechanism, user, password_secret })
-            }
-            _ => {
-                return Err(build_option_error("SASL needs SASL MECHANISMS, SASL USERNAME and SASL PASSWORD")
-                    .with_hint(format!("The supported mechanisms are {}.", SASL_MECHANISMS.join(", "))));
-            }
-        };
-        let uses_tls = match (protocol.as_deref(), &sasl) {
-            (None, _) | (Some("SSL"), None) | (Some("SASL_SSL"), Some(_)) => true,
-            (Some("PLAINTEXT"), None) | (Some("SASL_PLAINTEXT"), Some(_)) => false,
-            (_, None) => {
-                return Err(build_option_error("without SASL options, SECURITY PROTOCOL must be 'SSL' or 'PLAINTEXT'"));
-            }
-            _ => {
-                return Err(build_option_error(
-                    "with SASL options, SECURITY PROTOCOL must be 'SASL_SSL' or 'SASL_PLAINTEXT'",
-                ));
-            }
-        };
-        let brokers =
-            brokers.filter(|text| !text.is_empty()).ok_or_else(|| build_option_error("a connection needs BROKER"))?;
-        Ok(KafkaConnection { brokers, uses_tls, certificate_authority, sasl })
     }
 
     fn parse_postgres_connection(&mut self) -> SqlResult<PostgresConnection> {
@@ -233,7 +127,12 @@ impl Parser<'_> {
         } else if self.accept("database") {
             connection.database = self.parse_option_text()?;
         } else if self.accept("password") {
-            connection.password_secret = Some(self.parse_secret_name()?);
+            self.accept("=");
+            if !self.accept("secret") || self.peek_kind() == TokenKind::String {
+                return Err(build_option_error("PASSWORD must name a secret")
+                    .with_hint("Use CREATE SECRET name, and PASSWORD SECRET name."));
+            }
+            connection.password_secret = Some(self.parse_identifier()?);
         } else if self.accept_all(&["ssl", "certificate", "authority"]) {
             connection.certificate_authority = Some(self.parse_option_text()?);
         } else if self.accept_all(&["ssl", "mode"]) {

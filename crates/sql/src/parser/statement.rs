@@ -39,9 +39,7 @@ impl Parser<'_> {
         let mut indexes: Vec<_> = parameters.map(|token| token.value as usize).collect();
         indexes.sort_unstable();
         let repeated_parameters = indexes.chunk_by(usize::eq).filter_map(|group| group.get(1).copied()).collect();
-        let parameter_count = indexes.last().map_or(0, |index| index + 1);
-        let fingerprint = super::Fingerprint::new(self.text, &self.tokens[first_index..self.index], parameter_count);
-        Ok(Statement { kind, text: text.into(), fingerprint, repeated_parameters })
+        Ok(Statement { kind, text: text.into(), repeated_parameters })
     }
 
     fn parse_statement_kind(&mut self) -> SqlResult<StatementKind> {
@@ -49,15 +47,6 @@ impl Parser<'_> {
         let rule = match self.peek() {
             "select" | "values" | "table" | "with" | "(" | "insert" | "update" | "delete" => {
                 return self.parse_query_or_write();
-            }
-            "create" if self.accept_all(&["create", "extension"]) => {
-                self.accept_all(&["if", "not", "exists"]);
-                return match self.parse_identifier()?.as_str() {
-                    "pg_stat_statements" => {
-                        Ok(StatementKind::Session(crate::plan::SessionCommand::NoOp("CREATE EXTENSION")))
-                    }
-                    name => Err(SqlError::unsupported(format_args!("CREATE EXTENSION {name}"))),
-                };
             }
             "create" | "alter" | "drop" | "grant" | "revoke" | "refresh" | "comment" | "lock" => {
                 return self.parse_ddl().map(|ddl| StatementKind::Ddl(Box::new(ddl)));
@@ -166,42 +155,10 @@ impl Parser<'_> {
         Ok(())
     }
 
-    /// Parses the options of `EXPLAIN`, and returns whether they include `ANALYZE`. The others change nothing.
-    fn parse_explain_options(&mut self) -> SqlResult<bool> {
-        if self.peek() != "(" || self.is_at_query(1) {
-            return Ok((self.accept_any(&["analyze", "analyse"]), self.accept("verbose")).0);
-        }
-        let options = self.parse_parenthesized_list(|parser| {
-            let name = parser.advance();
-            let value = (!matches!(parser.peek(), "," | ")")).then(|| parser.parse_setting_value()).transpose()?;
-            match (name, value) {
-                (
-                    "analyze" | "analyse" | "verbose" | "costs" | "buffers" | "timing" | "summary" | "settings" | "wal",
-                    value,
-                ) => {
-                    let is_enabled =
-                        value.map_or(Ok(true), |text| crate::ast::OptionValue::Text(text).to_bool(name))?;
-                    Ok(is_enabled && name.starts_with("analy"))
-                }
-                ("format", Some(format)) if format == "text" => Ok(false),
-                (_, value) => {
-                    Err(SqlError::unsupported(format_args!("the EXPLAIN option {name} {}", value.unwrap_or_default())))
-                }
-            }
-        })?;
-        Ok(options.contains(&true))
-    }
-
     fn parse_explain(&mut self) -> SqlResult<StatementKind> {
-        if self.parse_explain_options()? {
-            if self.accept_all(&["materialized", "view"]) {
-                return self.parse_object_name().map(StatementKind::AnalyzeView);
-            }
-            let statement = self.parse_nested(|parser| parser.parse_statement_with(Self::parse_statement_kind))?;
-            if !matches!(statement.kind, StatementKind::Query { .. }) {
-                return Err(SqlError::unsupported("EXPLAIN ANALYZE of a statement other than a query"));
-            }
-            return Ok(StatementKind::AnalyzeQuery(Arc::new(statement)));
+        self.refuse_keywords("EXPLAIN", &["analyze", "analyse", "verbose"])?;
+        if self.peek() == "(" && !self.is_at_query(1) {
+            return Err(SqlError::unsupported("EXPLAIN with options"));
         }
         let is_timestamp = self.accept_all(&["timestamp", "for"]);
         if !is_timestamp {

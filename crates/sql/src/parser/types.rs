@@ -63,13 +63,8 @@ impl Parser<'_> {
 
     /// Returns whether a type name and a string come next, as in `DATE '2030-01-01'`.
     pub(super) fn is_at_typed_literal(&self) -> bool {
-        let modifier_end = if self.peek_at(3) == "," { 5 } else { 3 };
-        let has_modifier =
-            (self.peek_at(1), self.get_token(2).kind, self.peek_at(modifier_end)) == ("(", TokenKind::Number, ")");
-        let has_zone =
-            matches!((self.peek_at(modifier_end + 1), self.peek_at(modifier_end + 2)), ("with" | "without", "time"));
         self.get_token(1).kind == TokenKind::String
-            || has_modifier && (has_zone || self.get_token(modifier_end + 1).kind == TokenKind::String)
+            || self.is_at(&["interval", "("]) && self.get_token(4).kind == TokenKind::String
             || matches!(
                 (self.peek(), self.peek_at(1), self.peek_at(2)),
                 ("double", "precision", _)

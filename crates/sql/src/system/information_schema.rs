@@ -31,14 +31,9 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "table_catalog name, table_schema name, table_name name, table_type varchar, is_insertable_into varchar",
         |catalog, rows| {
             for class in list_tables(catalog, rows.user, |_| true) {
-                let table_type = match class.kind {
-                    "r" if tidemark_catalog::is_temporary_schema(class.schema) => "LOCAL TEMPORARY",
-                    "r" => "BASE TABLE",
-                    _ => "VIEW",
-                };
                 push_row!(rows, {
                     table_catalog: DATABASE_NAME, table_schema: class.schema, table_name: class.name,
-                    table_type: table_type, is_insertable_into: format_flag(class.kind == "r"),
+                    table_type: if class.kind == "r" { "BASE TABLE" } else { "VIEW" }, is_insertable_into: format_flag(class.kind == "r"),
                 });
             }
         },

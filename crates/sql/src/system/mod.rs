@@ -14,7 +14,6 @@ mod runtime;
 mod static_catalog;
 mod types;
 
-pub use objects::format_view_definition;
 use std::collections::HashMap;
 use std::sync::LazyLock;
 

@@ -56,7 +56,7 @@ fn build_objects(catalog: &Catalog, rows: &mut Rows<'_>) {
 }
 
 /// Returns the query of a view or a materialized view, as `pg_get_viewdef` formats it.
-pub fn format_view_definition(catalog: &Catalog, item: &Item) -> Option<String> {
+pub(super) fn format_view_definition(catalog: &Catalog, item: &Item) -> Option<String> {
     let (text, _, environment) = item.get_view_parts()?;
     Some(format!(
         " {};",

@@ -313,12 +313,11 @@ fn build_classes(catalog: &Catalog, rows: &mut Rows<'_>) {
             "v" => 0,
             _ => HEAP_OID,
         };
-        let persistence = if tidemark_catalog::is_temporary_schema(class.schema) { "t" } else { "p" };
         let access_list = class.grants.and_then(|grants| pack_access_list(class.owner, grants, RELATION_LETTERS));
         push_row!(rows, {
             oid: class.oid, relname: class.name, relnamespace: find_schema_oid(catalog, class.schema),
             relowner: find_role_oid(catalog, class.owner), relam: access_method, reltuples: Datum::Float(-1.0),
-            relhasindex: class.has_index, relpersistence: persistence, relkind: class.kind, relnatts: class.attributes.len(),
+            relhasindex: class.has_index, relpersistence: "p", relkind: class.kind, relnatts: class.attributes.len(),
             relchecks: class.check_count, relispopulated: true, relreplident: "d", relacl: access_list.as_ref(),
             reloptions: class.is_security_barrier.then_some(&barrier_options),
         });

@@ -23,7 +23,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     declare_relation(
         "tidemark.view_statistics",
         "name text, partitions int4, row_count int8, state_bytes int8, cpu_seconds float8, input_changes int8, \
-         paced_ms int8, error text, schema text, source_cpu_seconds float8, error_detail text",
+         paced_ms int8, error text, schema text",
     ),
     declare_relation(
         "tidemark.operations",
@@ -40,11 +40,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     ),
     declare_relation(
         "tidemark.connections",
-        "name text, host text, port int4, database text, user_name text, password_secret text, type text",
-    ),
-    declare_relation(
-        "tidemark.source_errors",
-        "source text, partition int4, offset int8, error text, key bytea, value bytea, received_at timestamptz",
+        "name text, host text, port int4, database text, user_name text, password_secret text",
     ),
     declare_relation("tidemark.secrets", "name text"),
     declare_relation("tidemark.holds", "owner text, kind text, collection text, timestamp int8, age_ms int8, pid int4"),
@@ -68,11 +64,5 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     declare_relation(
         "pg_catalog.pg_cursors",
         "name text, statement text, is_holdable bool, is_binary bool, is_scrollable bool, creation_time timestamptz",
-    ),
-    declare_relation(
-        "pg_catalog.pg_stat_statements",
-        "userid oid, dbid oid, toplevel bool, queryid int8, query text, calls int8, total_exec_time float8, \
-         min_exec_time float8, max_exec_time float8, mean_exec_time float8, stddev_exec_time float8, rows int8, \
-         oracle_wait_time float8, read_wait_time float8, slowest_relation text",
     ),
 ];

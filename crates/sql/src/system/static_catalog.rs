@@ -9,6 +9,7 @@ use super::*;
 
 pub(super) const HEAP_OID: u32 = 2;
 pub(super) const BTREE_OID: u32 = 403;
+const DATABASE_OID: u32 = 5;
 const TABLESPACE_OID: u32 = 1663;
 pub(super) const DEFAULT_COLLATION_OID: u32 = 100;
 pub(super) const C_COLLATION_OID: u32 = 950;
@@ -38,7 +39,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
          datconnlimit int4, dattablespace oid, datcollate text, datctype text, daticulocale text, datacl text[]",
         |_, rows| {
             push_row!(rows, {
-                oid: tidemark_catalog::DATABASE_OID, datname: DATABASE_NAME, datdba: SUPERUSER_OID, encoding: UTF8_ENCODING, datlocprovider: "c",
+                oid: DATABASE_OID, datname: DATABASE_NAME, datdba: SUPERUSER_OID, encoding: UTF8_ENCODING, datlocprovider: "c",
                 datallowconn: true, datconnlimit: -1, dattablespace: TABLESPACE_OID, datcollate: "C", datctype: "C.UTF-8",
             });
         },

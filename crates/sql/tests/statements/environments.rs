@@ -82,10 +82,7 @@ fn an_upgrade_gives_a_materialized_view_the_plan_of_its_query() {
     let definition = "CREATE MATERIALIZED VIEW v AS SELECT at::date FROM visible WHERE memo::int > 0";
     let Plan::Ddl(mut ddl) = session.bind_statement(definition).plan else { panic!("{definition} is not DDL") };
     let CatalogOp::CreateItem { kind, .. } = &mut ddl.operations[0] else { panic!("{definition} creates no item") };
-    let mut expected = (**kind).clone();
-    if let ItemKind::MaterializedView(view) = &mut expected {
-        tidemark_sql::optimizer::store_view_plan(view, &session.catalog, Default::default());
-    }
+    let expected = (**kind).clone();
     // The plan of a superuser has no barrier, like every plan of format 1.
     session.context.user = session.catalog.identify_role("postgres").unwrap();
     let query = session.bind_statement(definition.split_once(" AS ").unwrap().1).plan;

@@ -141,6 +141,17 @@ fn table_and_view_options_reach_the_catalog() {
 }
 
 #[test]
+fn now_in_a_materialized_view_is_refused_with_a_hint() {
+    let mut session = Session::new();
+    session.execute("CREATE VIEW today AS SELECT id FROM shipments WHERE sent_at > current_date").unwrap();
+    for text in
+        ["CREATE MATERIALIZED VIEW e AS SELECT now()", "CREATE MATERIALIZED VIEW e AS TABLE today", "SUBSCRIBE today"]
+    {
+        assert!(session.assert_error(text, "0A000", "now()").hint.as_ref().unwrap().contains("mz_now()"));
+    }
+}
+
+#[test]
 fn arithmetic_treats_mz_now_as_a_bigint() {
     let mut session = Session::new();
     let columns =
@@ -156,7 +167,7 @@ fn unsupported_sql_names_the_construct() {
     for (text, construct) in [
         ("TRUNCATE notes, carriers", "TRUNCATE of several tables"),
         ("CREATE FUNCTION f()", "CREATE FUNCTION"),
-        ("CREATE TEMPORARY TABLE e (a int) ON COMMIT DELETE ROWS", "DELETE ROWS"),
+        ("CREATE TEMPORARY TABLE e (a int)", "CREATE TEMPORARY"),
         ("CREATE TABLE e (a int UNIQUE)", "UNIQUE"),
         ("CREATE TABLE e (a int REFERENCES carriers)", "REFERENCES"),
         ("CREATE TABLE e (a int, FOREIGN KEY (a) REFERENCES carriers)", "FOREIGN"),
@@ -175,15 +186,15 @@ fn unsupported_sql_names_the_construct() {
         ("SELECT * INTO e FROM notes", "INTO"),
         ("WITH RECURSIVE a AS (TABLE notes), notes AS (SELECT) TABLE a", "later WITH query"),
         ("SELECT (WITH r AS (SELECT random() * id) SELECT 1 FROM r a, r b) FROM carriers", "volatile, correlated"),
-        ("SELECT int4range(1, 2)", "int4range"),
+        ("SELECT * FROM notes ORDER BY 1 FETCH FIRST ROW WITH TIES", "WITH TIES"),
         ("SELECT note COLLATE \"de_DE\" FROM notes", "de_DE"),
-        ("SELECT sum(id) OVER (ORDER BY id RANGE 1 PRECEDING EXCLUDE TIES) FROM carriers", "EXCLUDE"),
+        ("SELECT sum(id) OVER (ORDER BY id RANGE 1 PRECEDING) FROM carriers", "RANGE"),
         ("SELECT to_jsonb(c) FROM notes LEFT JOIN carriers c ON false", "whole-row"),
         ("SELECT 1 + pg_cancel_backend(1)::int", "pg_cancel_backend"),
         ("WITH d AS (DELETE FROM notes RETURNING *) TABLE d", "data-modifying"),
         ("COPY notes FROM 'notes.csv'", "file"),
         ("COPY notes FROM STDIN WHERE true", "WHERE"),
-        ("EXPLAIN ANALYZE DELETE FROM notes", "ANALYZE"),
+        ("EXPLAIN ANALYZE SELECT 1", "ANALYZE"),
         ("DECLARE c SCROLL CURSOR FOR SELECT 1", "SCROLL"),
         ("DECLARE c CURSOR WITH HOLD FOR SELECT 1", "WITH HOLD"),
         ("FETCH BACKWARD 1 FROM c", "BACKWARD"),

@@ -5,7 +5,6 @@ mod catalog;
 mod environments;
 mod extensions;
 mod histories;
-mod join_trees;
 mod limits;
 mod load_errors;
 mod optimizer_growth;
@@ -19,7 +18,7 @@ mod stored_guards;
 mod stored_views;
 mod volatile_views;
 
-use tidemark_catalog::{Catalog, CatalogOp, Item, ItemKind};
+use tidemark_catalog::{Catalog, Item};
 use tidemark_repr::{SqlError, SqlResult};
 use tidemark_sql::{BindContext, BoundStatement, Plan, bind, parse};
 
@@ -47,24 +46,9 @@ impl Session {
     fn execute(&mut self, text: &str) -> SqlResult<()> {
         for statement in parse(text)? {
             if let Plan::Ddl(ddl) = bind(&self.catalog, &self.context, &statement, &[])?.plan {
-                self.apply_operations(ddl.operations)?;
+                self.catalog.apply_all(&ddl.operations, self.catalog.get_version() + 1000)?;
             }
         }
-        Ok(())
-    }
-
-    /// Plans the views of `operations` as a frontend does, and applies all or none.
-    fn apply_operations(&mut self, operations: Vec<CatalogOp>) -> SqlResult<()> {
-        let mut catalog = self.catalog.clone();
-        for mut operation in operations {
-            if let CatalogOp::CreateItem { kind, .. } | CatalogOp::ReplaceDefinition { kind, .. } = &mut operation
-                && let ItemKind::MaterializedView(view) = kind.as_mut()
-            {
-                tidemark_sql::optimizer::store_view_plan(view, &catalog, Default::default());
-            }
-            catalog.apply(&operation, self.catalog.get_version() + 1000)?;
-        }
-        self.catalog = catalog;
         Ok(())
     }
 

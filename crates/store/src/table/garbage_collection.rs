@@ -3,11 +3,9 @@
 use tidemark_repr::Timestamp;
 
 use super::Table;
-use crate::cold::FileState;
 use crate::current_rows::CurrentRows;
 use crate::ordered_index::OrderedIndex;
 use crate::pinned_versions::{PinnedVersions, Release};
-use crate::selection::extract_key;
 use crate::version::{Sequence, Version};
 
 /// What refers to versions that are being removed.
@@ -15,7 +13,6 @@ struct Cleanup<'a> {
     rows: &'a mut CurrentRows,
     duplicates: &'a mut OrderedIndex,
     indexes: &'a mut [OrderedIndex],
-    files: &'a mut Option<Box<FileState>>,
     pinned: &'a PinnedVersions,
     /// The first record that stays in the undo log.
     first_live: Sequence,
@@ -24,7 +21,7 @@ struct Cleanup<'a> {
 impl Cleanup<'_> {
     /// Frees the slots and the index items that only the versions from `list_versions` have used.
     fn remove_references<'a, Versions: Iterator<Item = Version<'a>>>(self, list_versions: impl Fn() -> Versions) {
-        let Self { rows, duplicates, indexes, files, pinned, first_live } = self;
+        let Self { rows, duplicates, indexes, pinned, first_live } = self;
         // These have left the cache since their deletion, so each level is loaded for all versions at once.
         let slots = rows.get_slots();
         let list_deletions = || list_versions().filter_map(|version| slots.find_deleted_address(version.slot));
@@ -41,14 +38,7 @@ impl Cleanup<'_> {
             }
             match pinned.iter_chain(version.slot, deletion).next() {
                 Some(_) => rows.shrink_deletion(address),
-                None => {
-                    if let Some(files) = files {
-                        files.record_deletion(deletion, || {
-                            extract_key(rows.get_version(address).row, &rows.key.columns)
-                        });
-                    }
-                    rows.remove_deletion(address);
-                }
+                None => rows.remove_deletion(address),
             }
         }
     }
@@ -69,13 +59,13 @@ impl Table {
 
     /// Does one bounded step of garbage collection, and returns whether there may be more.
     pub fn collect_garbage(&mut self) -> bool {
-        let Self { rows, duplicates, indexes, files, undo_log, pinned, moved_rows, .. } = self;
+        let Self { rows, duplicates, indexes, undo_log, pinned, .. } = self;
         match pinned.advance_release() {
             Release::Complete => {}
             Release::Progressed => return true,
             Release::Removed(page) => {
                 let cleanup =
-                    Cleanup { rows, duplicates, indexes, files, pinned, first_live: undo_log.get_live_range().start };
+                    Cleanup { rows, duplicates, indexes, pinned, first_live: undo_log.get_live_range().start };
                 cleanup.remove_references(|| {
                     (0..page.get_record_count()).map(|index| Version::decode(page.get_record(index)))
                 });
@@ -84,13 +74,12 @@ impl Table {
         }
         let records = undo_log.get_first_records(self.expiry_horizon.min(self.first_unsealed));
         if records.is_empty() {
-            let release_batch = || moved_rows.release_batch(records.start, pinned);
-            return undo_log.memory.charge_allocations(release_batch) || rows.shrink_memory();
+            return rows.shrink_memory();
         }
         if pinned.find_latest_horizon(records.end - 1).is_some() {
             records.clone().for_each(|sequence| pinned.pin_if_visible(undo_log.get_record(sequence), sequence));
         }
-        let cleanup = Cleanup { rows, duplicates, indexes, files, pinned, first_live: records.end };
+        let cleanup = Cleanup { rows, duplicates, indexes, pinned, first_live: records.end };
         cleanup.remove_references(|| undo_log.iter_marked_versions(&records));
         undo_log.expire_records(records);
         true

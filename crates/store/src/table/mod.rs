@@ -7,14 +7,11 @@
 //! and a read resumes anywhere within a key, however many rows the key has. Every row of a keyless collection is hashed whole.
 
 mod garbage_collection;
-pub(crate) mod moved_rows;
 mod write;
 
 use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 use tidemark_repr::{CollectionId, Key, Timestamp};
 
-use self::moved_rows::MovedRows;
-use crate::cold::FileState;
 use crate::current_rows::CurrentRows;
 use crate::item_tree::Lifetime;
 use crate::ordered_index::OrderedIndex;
@@ -31,7 +28,6 @@ pub(crate) struct Table {
     /// The slots that are hashed by their row, by primary key. It is empty in a keyless collection.
     pub duplicates: OrderedIndex,
     pub indexes: Vec<OrderedIndex>,
-    pub files: Option<Box<FileState>>,
     undo_log: UndoLog,
     /// The time of the initial contents.
     as_of: Timestamp,
@@ -42,7 +38,6 @@ pub(crate) struct Table {
     expiry_time: Timestamp,
     expiry_horizon: Sequence,
     pinned: PinnedVersions,
-    moved_rows: MovedRows,
 }
 
 impl Table {
@@ -53,7 +48,6 @@ impl Table {
             rows: CurrentRows::new(key_columns),
             duplicates: OrderedIndex::new(key_columns),
             indexes: Vec::new(),
-            files: None,
             as_of,
             written_timestamp: as_of,
             first_unsealed: undo_log.get_live_range().end,
@@ -61,7 +55,6 @@ impl Table {
             expiry_time: 0,
             expiry_horizon: 0,
             pinned: PinnedVersions::new(),
-            moved_rows: MovedRows::default(),
         });
         (table, memory)
     }
@@ -88,15 +81,14 @@ impl Table {
 
     /// Returns the memory of the superseded versions.
     pub fn get_superseded_bytes(&self) -> usize {
-        self.undo_log.memory.get_bytes() + self.pinned.memory.get_bytes() + self.moved_rows.get_byte_count()
+        self.undo_log.memory.get_bytes() + self.pinned.memory.get_bytes()
     }
 
     /// Lists the held snapshots. They share the deleted slots and items with the undo log, in proportion to their size.
     pub fn list_snapshot_bytes(&self) -> Vec<SnapshotBytes> {
         let pinned_bytes = self.pinned.memory.get_bytes();
-        let pinned_share = pinned_bytes as f64 / (pinned_bytes + self.undo_log.memory.get_bytes()).max(1) as f64;
-        let total_bytes = pinned_bytes + (self.get_deleted_bytes() as f64 * pinned_share) as usize;
-        self.pinned.list_snapshot_bytes(total_bytes, |horizon| self.moved_rows.get_pinned_bytes(horizon))
+        let pinned_share = pinned_bytes as f64 / self.get_superseded_bytes().max(1) as f64;
+        self.pinned.list_snapshot_bytes(pinned_bytes + (self.get_deleted_bytes() as f64 * pinned_share) as usize)
     }
 
     /// Returns the number of items in the primary index and in the ordered indexes.
@@ -123,20 +115,8 @@ impl Table {
     /// Returns the version that `horizon` sees in the slot of `current`, unless the slot has no row then.
     #[inline(always)]
     pub fn find_visible_version<'a>(&'a self, current: Version<'a>, horizon: Sequence) -> Option<Version<'a>> {
-        self.find_version(current, horizon).filter(|version| version.count != 0)
-    }
-
-    /// Like [`Self::find_visible_version`], but the result can be a deletion.
-    #[inline(always)]
-    pub fn find_version<'a>(&'a self, current: Version<'a>, horizon: Sequence) -> Option<Version<'a>> {
-        if current.begin < horizon { Some(current) } else { self.find_old_version(&current, horizon) }
-    }
-
-    /// See [`FileState::advance_stable_base`]. No garbage collection may be in progress.
-    pub fn advance_stable_base(&mut self) -> impl Sized + use<> {
-        let horizon =
-            self.pinned.get_oldest_horizon().unwrap_or(Sequence::MAX).min(self.undo_log.get_live_range().start);
-        self.files.as_mut().map(|files| files.advance_stable_base(horizon))
+        let version = if current.begin < horizon { current } else { self.find_old_version(&current, horizon)? };
+        (version.count != 0).then_some(version)
     }
 
     fn find_old_version(&self, current: &Version<'_>, horizon: Sequence) -> Option<Version<'_>> {

@@ -24,22 +24,18 @@ impl Table {
 
     /// Stores `row` in a new slot. `count` is not zero.
     fn insert_row(&mut self, hash: u64, is_hashed_by_row: bool, row: &RowRef, count: Diff) {
-        if self.written_timestamp == self.as_of {
-            return self.insert_initial_row(hash, is_hashed_by_row, row, count);
+        let is_initial = self.written_timestamp == self.as_of;
+        let begin = if is_initial { 0 } else { self.undo_log.get_live_range().end };
+        let mut version = Version { slot: 0, begin, count, is_hashed_by_row, row };
+        self.rows.insert_version(hash, &mut version);
+        if is_initial {
+            let duplicates = (is_hashed_by_row && !self.rows.key.columns.is_empty()).then_some(&mut self.duplicates);
+            self.indexes.iter_mut().chain(duplicates).for_each(|index| index.add_version(&version, Lifetime::NO_END));
+        } else {
+            let mut record = [0; HEADER_BYTES];
+            Version { begin: 0, count: 0, row: row.split_at(0).0, ..version }.encode(&mut record);
+            self.undo_log.push_record(&record);
         }
-        let mut version = Version { slot: 0, begin: self.undo_log.get_live_range().end, count, is_hashed_by_row, row };
-        self.rows.insert_version(hash, &mut version);
-        let mut record = [0; HEADER_BYTES];
-        Version { begin: 0, count: 0, row: row.split_at(0).0, ..version }.encode(&mut record);
-        self.undo_log.push_record(&record);
-    }
-
-    /// Like [`Self::insert_row`], for a row that all readable times have.
-    pub fn insert_initial_row(&mut self, hash: u64, is_hashed_by_row: bool, row: &RowRef, count: Diff) {
-        let mut version = Version { slot: 0, begin: 0, count, is_hashed_by_row, row };
-        self.rows.insert_version(hash, &mut version);
-        let duplicates = (is_hashed_by_row && !self.rows.key.columns.is_empty()).then_some(&mut self.duplicates);
-        self.indexes.iter_mut().chain(duplicates).for_each(|index| index.add_version(&version, Lifetime::NO_END));
     }
 
     /// Gives the slot at `location` `count` copies of `row`, which has the slot's hash.

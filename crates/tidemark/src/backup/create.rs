@@ -92,7 +92,6 @@ async fn copy_snapshot(
     let snapshot = tokio::time::timeout(options.timeout, reads.acquire_read_snapshot()).await;
     let mut snapshot = snapshot.context("no majority of the coordinators answered")?;
     snapshot.catalog.check_no_restore()?;
-    snapshot.catalog = snapshot.catalog.without_temporary_schemas(snapshot.timestamp)?.into();
 
     let upgrades = node.control.watch_lineage().borrow().list_upgrades().to_vec();
     let mut manifest = Manifest::new(snapshot.timestamp, upgrades);

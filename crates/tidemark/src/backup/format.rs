@@ -35,7 +35,7 @@ pub fn list_table_partitions(catalog: &Catalog) -> impl Iterator<Item = (&Item, 
     catalog
         .list_items()
         .filter(|item| item.as_table().is_some())
-        .flat_map(|item| item.list_partitions().map(|partition| (item.as_ref(), partition)))
+        .flat_map(|item| (0..item.get_partition_count()).map(|index| (item.as_ref(), PartitionId::new(item.id, index))))
 }
 
 /// The length and the checksum of a file.

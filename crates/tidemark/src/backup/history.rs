@@ -54,10 +54,7 @@ pub(super) async fn copy_archives(
             let mut copier = ArchiveCopier::new_for_backup(client.clone(), files.clone(), archive);
             let is_discarded = || {
                 let metadata = client.get_cluster().get_metadata();
-                metadata
-                    .catalog
-                    .get_item(item.id)
-                    .is_none_or(|current| !current.list_archives().any(|other| other == archive))
+                metadata.catalog.get_item(item.id).is_none_or(|current| current.get_retain_history_ms() == 0)
             };
             // The views of a cluster that is down must not delay the backup one after another.
             let waits_for_replica = missing_history.is_empty() || item.as_table().is_some();

@@ -9,12 +9,10 @@ use metrics_exporter_prometheus::PrometheusBuilder;
 use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::ClusterDescription;
-use tidemark_protocol::load::ViewStatistics;
-use tidemark_repr::CollectionId;
 use tidemark_repr::memory::{MemoryKind, NodeMemory};
 
+use super::Monitor;
 use super::readiness::MAX_STALL_DURATION;
-use super::{Monitor, STATUS_TIMEOUT};
 use crate::lag;
 
 /// Returns the metrics in Prometheus's text format.
@@ -24,8 +22,6 @@ pub async fn render_gauges(monitor: &Monitor) -> String {
     let is_current = monitor.get_stall_duration() <= MAX_STALL_DURATION;
     let control = monitor.control.get().filter(|_| monitor.role == Role::Coordinator && is_current);
     let description = if monitor.role == Role::Coordinator { monitor.describe_cluster().await } else { None };
-    let fetch_views = async { control?.fetch_view_statistics().await.ok() };
-    let views = tokio::time::timeout(STATUS_TIMEOUT, fetch_views).await.ok().flatten();
     let recorder = PrometheusBuilder::new().build_recorder();
     metrics::with_local_recorder(&recorder, || {
         gauge!("tidemark_build_info", "role" => monitor.role.to_string(), "version" => env!("CARGO_PKG_VERSION"))
@@ -46,7 +42,6 @@ pub async fn render_gauges(monitor: &Monitor) -> String {
             let metadata = control.get_metadata();
             record_nodes(&metadata);
             record_collections(control, &metadata);
-            views.iter().for_each(|views| record_failures(&metadata, views));
             if let Some(description) = &description {
                 record_leader_state(control, &metadata, description);
             }
@@ -115,16 +110,6 @@ fn record_collections(control: &ControlClient, metadata: &Metadata) {
             .filter(|view| degraded_views.contains(&view.id) || metadata.list_partitions(view.id).any(lacks_replica))
             .count();
         gauge!("tidemark_underreplicated_views", "cluster" => cluster.name.clone()).set(view_count as f64);
-    }
-}
-
-fn record_failures(metadata: &Metadata, views: &BTreeMap<CollectionId, ViewStatistics>) {
-    let failures = views.iter().filter_map(|(id, view)| metadata.catalog.get_item(*id).zip(view.error.as_ref()));
-    gauge!("tidemark_failing_views").set(failures.clone().count() as f64);
-    for (view, error) in failures {
-        let origin = tidemark_frontend::find_failure_origin(&metadata.catalog, views, view).name.to_string();
-        gauge!("tidemark_view_failing", "view" => view.name.to_string(), "origin" => origin, "sqlstate" => error.state.to_string())
-            .set(1);
     }
 }
 

@@ -38,8 +38,6 @@ const PAGE_FILES: &[(&str, &str, &str)] = &[
     ("/page.css", "text/css; charset=utf-8", include_str!("page/page.css")),
     ("/page.js", JAVASCRIPT, include_str!("page/page.js")),
     ("/charts.js", JAVASCRIPT, include_str!("page/charts.js")),
-    ("/trends.js", JAVASCRIPT, include_str!("page/trends.js")),
-    ("/views.js", JAVASCRIPT, include_str!("page/views.js")),
     ("/format.js", JAVASCRIPT, include_str!("page/format.js")),
 ];
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
@@ -134,10 +132,7 @@ async fn serve_page(monitor: &Monitor, request: &Request<Incoming>) -> Response 
         return build_challenge("Basic realm=\"Tidemark\", charset=\"UTF-8\"", "log in with a SQL role's password");
     };
     if request.uri().path() == OVERVIEW_PATH {
-        let selected = request.uri().query().and_then(|query| query.strip_prefix("selected=")?.parse().ok());
-        let overview =
-            overview::build_overview(monitor, control, frontend, &user, selected.map(tidemark_repr::CollectionId))
-                .await;
+        let overview = overview::build_overview(monitor, control, frontend, &user).await;
         return build_response(StatusCode::OK, "application/json", overview.to_string());
     }
     match PAGE_FILES.iter().find(|(path, ..)| *path == request.uri().path()) {

@@ -9,7 +9,6 @@ mod gauges;
 mod http;
 mod overview;
 mod readiness;
-mod trends;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -62,7 +61,6 @@ pub struct Monitor {
     /// When the published timestamp was last seen to advance.
     advanced_at: Mutex<Instant>,
     is_stopping: AtomicBool,
-    trends: Mutex<trends::Trends>,
 }
 
 impl Monitor {
@@ -81,7 +79,6 @@ impl Monitor {
             frontend: OnceLock::new(),
             advanced_at: Mutex::new(Instant::now()),
             is_stopping: AtomicBool::new(false),
-            trends: Mutex::default(),
         });
         if config.role == Role::Ingest {
             // An alert on the increase of a counter misses its first event unless the series starts at 0.
@@ -103,9 +100,8 @@ impl Monitor {
         tidemark_runtime::spawn(serve_requests(network, Service::Memory, move |()| {
             std::future::ready(memory.list_usage())
         }));
-        // A promotion delays page faults for milliseconds, which the sessions of a frontend would notice.
         #[cfg(all(target_os = "linux", target_pointer_width = "64"))]
-        if matches!(config.role, Role::Compute | Role::Ingest) {
+        if config.role == Role::Compute {
             tidemark_runtime::huge_pages::start_promotion();
         }
         Ok(monitor)
@@ -115,9 +111,6 @@ impl Monitor {
     pub fn set_control(self: &Arc<Self>, control: &ControlClient) {
         if self.control.set(control.clone()).is_ok() {
             tidemark_runtime::spawn(self.clone().track_progress(control.clone()));
-            if self.role == Role::Frontend {
-                tidemark_runtime::spawn(trends::record_trends(self.clone(), control.clone()));
-            }
         }
     }
 

@@ -14,19 +14,14 @@ use tidemark_frontend::FrontendHandle;
 use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::node::NodeHealth;
 use tidemark_repr::{CollectionId, Datum, Row};
-use tidemark_sql::format_view_definition;
 use tokio::time::Instant;
 
 use super::exporter::BUCKET_BOUNDS_SECONDS;
-use super::trends::describe_trends;
 use super::{Monitor, STATUS_TIMEOUT};
 use crate::lag::{self, Lag, LagCause};
 
 /// The limit is per kind, because every subscribed collection has an older hold than most transactions.
 const MAX_LISTED_HOLDS_PER_KIND: usize = 5;
-
-/// An error can quote a whole document.
-const MAX_TEXT_LENGTH: usize = 1_000;
 
 const HIDDEN_CAUSE: &str = "the cause is shown to roles that may read its tables";
 
@@ -38,42 +33,29 @@ pub async fn collect_health(monitor: Arc<Monitor>) -> NodeHealth {
         name: monitor.network.get_name().into(),
         unready_reason: monitor.check_readiness().await.err(),
         histograms: monitor.exporter.read_histograms(),
-        trends: monitor.trends.lock().list_samples(),
     }
 }
 
-/// Returns the state of the deployment as `user` may see it, with the query of the view `selected`.
+/// Returns the state of the deployment as `user` may see it.
 pub async fn build_overview(
     monitor: &Monitor,
     control: &ControlClient,
     frontend: &FrontendHandle,
     user: &RoleIdentity,
-    selected: Option<CollectionId>,
 ) -> Value {
     let metadata = control.get_metadata();
     let (timestamp, lags) = (control.get_published().timestamp, lag::find_lags(control, &metadata));
-    let (frontiers, statistics, throttles, mut holds, description, mut healths) = tokio::join!(
+    let (frontiers, mut holds, description, healths) = tokio::join!(
         read_relation(frontend, "tidemark.frontiers", user),
-        read_relation(frontend, "tidemark.view_statistics", user),
-        read_relation(frontend, "tidemark.throttles", user),
         read_relation(frontend, "tidemark.holds", user),
         monitor.describe_cluster(),
         join_all(metadata.nodes.values().map(|node| fetch_health(monitor, node))),
     );
-    let [frontiers, statistics] = [&frontiers, &statistics].map(|records| -> HashMap<CollectionId, &Record> {
-        records.iter().filter_map(|record| Some((find_collection(&metadata, record)?, record))).collect()
-    });
+    let frontiers: HashMap<CollectionId, &Record> =
+        frontiers.iter().filter_map(|record| Some((find_collection(&metadata, record)?, record))).collect();
     let collections = metadata.catalog.list_collections().filter_map(|item| {
-        let mut collection = describe_collection(&metadata, user, item, frontiers.get(&item.id)?, lags.get(&item.id));
-        collection["statistics"] = json!(statistics.get(&item.id));
-        if selected == Some(item.id) {
-            let may_read = metadata.catalog.may_read_rows(user, item.id);
-            collection["sql"] = format_view_definition(&metadata.catalog, item).filter(|_| may_read).into();
-        }
-        Some(collection)
+        Some(describe_collection(&metadata, user, item, frontiers.get(&item.id)?, lags.get(&item.id)))
     });
-    let samples = healths.iter_mut().flatten().flat_map(|(health, _)| std::mem::take(&mut health.trends));
-    let trends = describe_trends(samples, metadata.catalog.may_read_all_data(user));
     let nodes = metadata.nodes.values().zip(healths);
     let hold_count = holds.len();
     holds.sort_by_key(|hold| hold.get("timestamp").and_then(Value::as_u64));
@@ -90,15 +72,13 @@ pub async fn build_overview(
         "bucket_bounds_seconds": BUCKET_BOUNDS_SECONDS,
         "collections": collections.collect::<Value>(),
         "nodes": nodes.map(|(node, health)| describe_node(&metadata, user, node, description.as_ref(), health)).collect::<Value>(),
-        "trends": trends,
-        "throttles": throttles,
         "hold_count": hold_count,
         "holds": holds,
     })
 }
 
 async fn read_relation(frontend: &FrontendHandle, name: &str, user: &RoleIdentity) -> Vec<Record> {
-    let result = tokio::time::timeout(3 * STATUS_TIMEOUT, frontend.read_system_relation(name, user)).await;
+    let result = tokio::time::timeout(2 * STATUS_TIMEOUT, frontend.read_system_relation(name, user)).await;
     let columns = tidemark_sql::get_system_columns(name).unwrap_or_default();
     let convert_row = |row: &Row| {
         columns.iter().zip(row.iter()).map(|(column, datum)| (column.name.clone(), convert_datum(datum))).collect()
@@ -111,8 +91,7 @@ fn convert_datum(datum: Datum<'_>) -> Value {
         Datum::Null => Value::Null,
         Datum::Bool(value) => value.into(),
         Datum::Int(value) => value.into(),
-        Datum::Float(value) => value.into(),
-        Datum::Text(value) => value.chars().take(MAX_TEXT_LENGTH).collect::<String>().into(),
+        Datum::Text(value) => value.into(),
         _ => datum.to_string().into(),
     }
 }

@@ -7,7 +7,7 @@ use crate::common::{TestCluster, query_error, query_integer, query_rows};
 use crate::disk_format::format_1::{TOPOLOGY, check_objects, extract_archive_directory};
 
 pub const ARCHIVE: &str = "../format-2/files.tar.gz";
-pub const EXPECTED_FILE: &str = "../format-2/expected.tsv";
+const EXPECTED_FILE: &str = "../format-2/expected.tsv";
 /// The rows of `loads` and of `dock_weights` at each time in `marks`.
 const HISTORY: [(&[&str], [&str; 2]); 3] = [
     (&["1|10", "2|20", "3|30", "4|40"], ["0|60", "1|40"]),

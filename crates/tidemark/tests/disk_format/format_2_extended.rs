@@ -8,7 +8,7 @@ use crate::disk_format::format_1::{TOPOLOGY, check_objects, connect_as, extract_
 use crate::disk_format::format_2::check_history;
 
 pub const ARCHIVE: &str = "../format-2-extended/files.tar.gz";
-pub const EXPECTED_FILE: &str = "../format-2-extended/expected.tsv";
+const EXPECTED_FILE: &str = "../format-2-extended/expected.tsv";
 
 async fn check_recorded_queries(cluster: &TestCluster) {
     let (client, mut mismatches) = (cluster.connect(0).await, Vec::new());
@@ -26,7 +26,7 @@ async fn check_recorded_queries(cluster: &TestCluster) {
     assert!(mismatches.is_empty(), "{}", mismatches.join("\n"));
 }
 
-pub async fn check_deployment(cluster: &TestCluster) {
+async fn check_deployment(cluster: &TestCluster) {
     check_history(cluster).await;
     check_recorded_queries(cluster).await;
     // The deployment of the fixture started with a restore.

@@ -6,8 +6,6 @@ mod durability;
 mod format_1;
 mod format_2;
 mod format_2_extended;
-#[cfg(target_os = "linux")]
-mod interrupted_migrations;
 mod passwords;
 mod permissions;
 mod recovery;

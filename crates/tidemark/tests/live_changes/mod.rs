@@ -2,8 +2,6 @@
 
 mod renames;
 mod replacements;
-mod table_moves;
-mod temporary_tables;
 
 use tokio_postgres::Client;
 

@@ -166,20 +166,3 @@ async fn views_follow_the_types_and_constraints_of_their_tables() {
     assert_eq!(query_rows(&client, "TABLE counts").await, ["0|1"]);
     assert!(subscriber.fetch_changes(timestamp).await.is_empty());
 }
-
-#[tokio::test]
-async fn a_former_input_is_dropped_only_after_retained_history_has_passed_the_replacement() {
-    let (mut cluster, client) = start_with_schema().await;
-    query_rows(&client, "CREATE MATERIALIZED VIEW total WITH (RETAIN HISTORY FOR '1h') AS SELECT sum(load) FROM loads")
-        .await;
-    query_rows(&client, "ALTER MATERIALIZED VIEW loads RESET (RETAIN HISTORY); INSERT INTO scans VALUES (4, 2, 1)")
-        .await;
-    let timestamp = commit_sql(&client, &format!("{REPLACE_LOADS} SELECT 1 AS dock, 1::bigint AS load")).await;
-    wait_until(async || client.simple_query("DROP TABLE scans").await.map_err(|error| format!("{error:?}"))).await;
-    let is_archived = format!(
-        "SELECT 2 * count(*) FILTER (WHERE upper >= {timestamp}) > count(*) FROM tidemark.archives WHERE name = 'total'"
-    );
-    assert_eq!(query_rows(&client, &is_archived).await, ["t"]);
-    cluster.crash_and_restart();
-    assert_eq!(query_rows(&cluster.connect(0).await, &format!("TABLE total AS OF {}", timestamp - 1)).await, ["36"]);
-}

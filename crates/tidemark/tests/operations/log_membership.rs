@@ -93,36 +93,3 @@ async fn a_log_without_a_majority_reports_no_leader_and_refuses_the_override() {
     cluster.get_node(followers[0]).send_signal(libc::SIGCONT);
     wait_for_gauge(1.0).await;
 }
-
-#[tokio::test]
-async fn logs_are_removed_with_their_last_table_also_on_a_worker_that_was_down() {
-    let (mut cluster, client) = start_cluster(&[]).await;
-    let create_table = |name: &str, count: u32| {
-        format!(
-            "CREATE TABLE {name} (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS {count}; \
-             INSERT INTO {name} SELECT generate_series(1, 20 * {count})"
-        )
-    };
-    let wait_for_directories = async |cluster: &TestCluster, node: &str, expected: &[u32]| {
-        wait_until(async || {
-            let entries = std::fs::read_dir(cluster.get_directory().join(node).join("logs")).unwrap();
-            let mut logs: Vec<u32> =
-                entries.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
-            logs.sort_unstable();
-            (logs == expected).then_some(()).ok_or(format!("{node} has the logs {logs:?}"))
-        })
-        .await
-    };
-    query_rows(&client, &create_table("kept", 1)).await;
-    query_rows(&client, &create_table("dropped", 3)).await;
-    wait_for_directories(&cluster, "ingest-0", &[0, 1, 2, 3]).await;
-    cluster.get_node("ingest-0").send_signal(libc::SIGKILL);
-    query_rows(&client, "DROP TABLE dropped").await;
-    wait_for_directories(&cluster, "ingest-1", &[0, 1]).await;
-    query_rows(&client, &create_table("later", 2)).await;
-
-    cluster.crash_and_restart();
-    wait_for_directories(&cluster, "ingest-0", &[0, 1, 1002]).await;
-    let counts = "SELECT (SELECT count(*) FROM kept), (SELECT count(*) FROM later)";
-    assert_eq!(query_rows(&cluster.connect(0).await, counts).await, ["20|40"]);
-}

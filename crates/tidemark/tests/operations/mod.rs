@@ -5,7 +5,6 @@ mod backup;
 mod command_line;
 mod deployment;
 mod drains;
-mod failing_views;
 mod held_times;
 mod local_restarts;
 mod log_membership;

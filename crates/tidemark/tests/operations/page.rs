@@ -2,9 +2,7 @@
 
 use std::process::Command;
 
-use crate::common::http::HttpClient;
 use crate::common::{TestCluster, query_rows, wait_until_rows};
-use crate::operations::failing_views::{CAUSE, FAILING_UPDATE, SCHEMA, fetch_collection_id};
 use crate::operations::{SMALL_CLUSTER, expect_success, wait_until};
 
 /// A legal name that a careless page would parse as an element.
@@ -76,50 +74,6 @@ async fn the_page_shows_450_views_and_keeps_names_as_text() {
     // Each collection has a bar and a square.
     assert_eq!(document.matches("<g class=").count(), 2 * (VIEW_COUNT + 1));
     assert_eq!(document.matches("<g class=\"waiting\"").count(), 2 * 3);
-    assert_eq!(document.matches("<path d=").count(), 1 + 3);
+    assert_eq!(document.matches("<path ").count(), 1 + 3);
     assert!(!document.contains("<i>"), "{document}");
-}
-
-/// Returns the part of `document` from the element `id` to the end of its section.
-fn find_section<'a>(document: &'a str, id: &str) -> &'a str {
-    document.split_once(&format!("id=\"{id}\"")).unwrap().1.split_once("</section>").unwrap().0
-}
-
-#[tokio::test]
-#[ignore = "needs Chromium"]
-async fn the_page_ranks_views_shows_a_failure_and_a_query_and_charts_the_past() {
-    let cluster = TestCluster::start(&[&SMALL_CLUSTER[..], &["--serving-workers=1"]].concat());
-    let client = cluster.connect(0).await;
-    query_rows(&client, SCHEMA).await;
-    let query = "SELECT id, copy, '<i>tag' AS tag FROM events, generate_series(1, 3) copy";
-    query_rows(&client, &format!("CREATE MATERIALIZED VIEW tripled AS {query}")).await;
-    query_rows(&client, FAILING_UPDATE).await;
-
-    let address = cluster.get_node("frontend-0").http_address;
-    let id = fetch_collection_id(&HttpClient::new(&address), "tripled").await;
-    let url = format!("http://{address}/?sort=row_count#{id}");
-    let expected_parts = [
-        ("failures", CAUSE),
-        ("failures", "&lt;i&gt;secret"),
-        ("failures", ">heavy<"),
-        ("selection", "6,000"),
-        ("sql", "'&lt;i&gt;tag' AS tag"),
-        ("trends", "data-field=\"read_p99_ms\" d=\"M"),
-        ("trends", "data-field=\"lag_ms\" d=\"M"),
-        ("trends", "data-field=\"throttle_p99_ms\" d=\"M"),
-        ("nodes", "serving-0"),
-    ];
-    let document = wait_until(async || {
-        query_rows(&client, "SELECT count(*) FROM tripled").await;
-        let document = render_document(&url);
-        match expected_parts.iter().find(|(id, part)| !find_section(&document, id).contains(part)) {
-            Some(part) => Err(format!("{part:?} is not in {document}")),
-            None => Ok(document),
-        }
-    })
-    .await;
-    let ranking = find_section(&document, "views");
-    assert!([">tripled<", ">weights<", ">heavy<"].map(|name| ranking.find(name).unwrap()).is_sorted(), "{ranking}");
-    assert_eq!(ranking.matches(">failing<").count(), 2);
-    assert!(!document.contains("<i>") && !document.contains("NaN"), "{document}");
 }

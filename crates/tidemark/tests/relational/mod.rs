@@ -4,7 +4,6 @@ mod gated_views;
 mod plan_dependent_results;
 mod template_comparison;
 mod tied_rows;
-mod view_plans;
 mod volatile_with_queries;
 
 use std::path::Path;
@@ -252,45 +251,4 @@ async fn a_recursive_term_runs_once_after_an_empty_first_term() {
     );
     let correlated = format!("SELECT ({}) FROM (VALUES (0), (1)) t (v) ORDER BY v", sum("v > 0", union));
     assert_eq!(crate::common::query_rows(&client, &correlated).await, ["18", "19"]);
-}
-
-#[tokio::test]
-async fn range_and_groups_frames_and_ties_match_postgresql() {
-    compare_script("window_frames.sql").await;
-}
-
-#[tokio::test]
-async fn regressions_percentiles_periods_and_json_records_match_postgresql() {
-    compare_script("analytic_functions.sql").await;
-}
-
-#[tokio::test]
-async fn an_input_test_guards_a_cast_in_a_view() {
-    let cluster = TestCluster::start_small();
-    let sql = "CREATE TABLE readings (value text);
-        INSERT INTO readings VALUES ('1.25'), ('n/a'), ('100'), (NULL);
-        CREATE MATERIALIZED VIEW numbers AS SELECT pg_input_is_valid(value, 'int') AS is_integer,
-            CASE WHEN pg_input_is_valid(value, 'numeric(3, 1)') THEN value::numeric(3, 1) END FROM readings;
-        COMMIT; TABLE numbers ORDER BY 1, 2";
-    assert_eq!(
-        crate::common::query_rows(&cluster.connect(0).await, sql).await,
-        ["f|1.3", "f|NULL", "t|NULL", "NULL|NULL"]
-    );
-}
-
-#[tokio::test]
-async fn two_references_to_a_chained_with_query_look_up_keys() {
-    let cluster = TestCluster::start_small();
-    let sql = "CREATE TABLE items (id int PRIMARY KEY, target int); INSERT INTO items VALUES (1, 10), (2, 20), (3, 30);
-        CREATE TABLE big (id int PRIMARY KEY, k text); INSERT INTO big SELECT g, 'n' FROM generate_series(1, 300000) g; COMMIT";
-    let client = cluster.connect(0).await;
-    crate::common::query_rows(&client, sql).await;
-    let query = "SELECT (WITH z AS (SELECT id, k FROM big), w AS (SELECT * FROM z WHERE id = o.target)
-        SELECT max(a.k || b.k) FROM w a, w b) FROM items o";
-    crate::common::wait_until(async || {
-        assert_eq!(crate::common::query_rows(&client, query).await, ["nn"; 3]);
-        let plan = crate::common::query_rows(&client, &format!("EXPLAIN {query}")).await.join("\n");
-        (!plan.contains("big scan")).then_some(()).ok_or(plan)
-    })
-    .await;
 }

@@ -3,7 +3,6 @@
 
 mod accounts;
 mod checkpoints;
-mod cold_rows;
 mod descriptors;
 mod disks;
 mod memory;
@@ -35,12 +34,4 @@ async fn restart_node(cluster: &TestCluster, name: &str) {
     crate::common::http::HttpClient::new(&cluster.get_node(name).http_address)
         .wait_for_response("/readyz", 200, "")
         .await;
-}
-
-async fn wait_for_metric(cluster: &TestCluster, name: &str, series: &str, is_expected: fn(f64) -> bool) {
-    wait_until(async || {
-        let value = cluster.get_node(name).fetch_metric(series).await;
-        is_expected(value).then_some(()).ok_or(format!("{series} is {value}"))
-    })
-    .await;
 }

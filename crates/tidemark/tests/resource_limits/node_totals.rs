@@ -5,7 +5,7 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use crate::common::{TestCluster, query_integer, query_rows, wait_until, wait_until_rows};
-use crate::resource_limits::{build_flags, read_process_status, restart_node, wait_for_metric};
+use crate::resource_limits::{build_flags, read_process_status, restart_node};
 
 const LIMIT_MIB: u64 = 256;
 
@@ -38,11 +38,20 @@ async fn insert_pages(client: &Client, batch_index: usize) -> bool {
     try_statement(client, &format!("INSERT INTO pages SELECT id, repeat(id::text, 143) FROM {ids}")).await
 }
 
-/// Deletes a twentieth of the rows for each of `remainders`.
+/// Deletes a twentieth of the rows for each of `remainders`. On a busy machine, a spill can take longer than a deletion waits.
 async fn delete_pages(client: &Client, remainders: std::ops::Range<usize>) {
     for remainder in remainders {
-        query_rows(client, &format!("DELETE FROM pages WHERE id % 20 = {remainder}")).await;
+        let sql = format!("DELETE FROM pages WHERE id % 20 = {remainder}");
+        wait_until(async || try_statement(client, &sql).await.then_some(()).ok_or(format!("{sql} is refused"))).await;
     }
+}
+
+async fn wait_for_metric(cluster: &TestCluster, name: &str, series: &str, is_expected: fn(f64) -> bool) {
+    wait_until(async || {
+        let value = cluster.get_node(name).fetch_metric(series).await;
+        is_expected(value).then_some(()).ok_or(format!("{series} is {value}"))
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -69,95 +78,24 @@ async fn an_ingest_worker_that_concurrent_loads_have_filled_restarts_and_deletes
     assert_peak_within_cap(&cluster, "ingest-0");
 }
 
-/// Creates three indexes of 80 MB each on `relation`, which is `pages` or its view `copies`. Returns a lookup that gives 1,000,020.
-async fn create_large_indexes(client: &Client, relation: &str) -> String {
-    for batch_index in 0..40 {
-        assert!(insert_pages(client, batch_index).await);
-    }
-    let indexes = ["body", "body, id", "id, body"].map(|columns| format!("CREATE INDEX ON {relation} ({columns})"));
-    query_rows(client, &indexes.join(";")).await;
-    format!("SELECT id FROM {relation} WHERE body = repeat('1000020', 143)")
-}
-
 #[tokio::test]
-async fn a_full_ingest_worker_truncates_its_table_beside_a_view_and_an_open_transaction() {
+async fn an_index_that_does_not_fit_is_built_once_it_does() {
     let cluster = start_cluster(&["ingest"]);
-    let (client, reader, mut batch_count) = (cluster.connect(0).await, cluster.connect(0).await, 0);
-    create_pages(&client).await;
-    query_rows(&client, "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM pages").await;
-    while batch_count < 70 && insert_pages(&client, batch_count).await {
-        batch_count += 1;
-    }
-    assert_eq!(query_integer(&reader, "BEGIN; SELECT count(*) FROM pages").await, 2_000 * batch_count as i64);
-    query_rows(&client, "TRUNCATE pages").await;
-    assert_eq!(query_integer(&client, "SELECT count(*) + (TABLE total) FROM pages").await, 0);
-    wait_for_metric(&cluster, "ingest-0", "tidemark_memory_free_bytes", |byte_count| byte_count > 80e6).await;
-    assert_peak_within_cap(&cluster, "ingest-0");
-}
-
-#[tokio::test]
-async fn large_values_are_built_in_turn_and_refused_if_one_row_does_not_fit() {
-    let cluster = start_cluster(&["ingest", "frontend"]);
     let client = cluster.connect(0).await;
     create_pages(&client).await;
-    query_rows(&client, "INSERT INTO pages VALUES (1, repeat('p', 1000))").await;
-    // A worker evaluates the first, and the frontend the second.
-    for source in ["pages", "(SELECT max(body) body FROM pages) page"] {
-        let sql = &format!("SELECT max(octet_length(repeat(body, 30000))) FROM {source}");
-        let lengths = join_all((0..20).map(async |_| query_integer(&cluster.connect(0).await, sql).await)).await;
-        assert_eq!(lengths, [30_000_000; 20]);
-        let lengths = Vec::from_iter((0..4).map(|index| format!("octet_length(repeat(body, 6000{index}))")));
-        assert!(!try_statement(&client, &format!("SELECT max({}) FROM {source}", lengths.join("+"))).await);
-    }
-    assert_peak_within_cap(&cluster, "ingest-0");
-    assert_peak_within_cap(&cluster, "frontend-0");
-}
-
-#[tokio::test]
-async fn large_answers_do_not_arrive_faster_than_a_frontend_drops_them() {
-    let cluster = start_cluster(&["frontend"]);
-    let client = cluster.connect(0).await;
-    query_rows(&client, "CREATE TABLE pages (id int PRIMARY KEY, body text)").await;
-    for batch_index in 0..30 {
+    for batch_index in 0..40 {
         assert!(insert_pages(&client, batch_index).await);
     }
-    let sql = "SELECT count(*) FROM pages a JOIN pages b USING (body)";
-    join_all((0..8).map(async |_| try_statement(&cluster.connect(0).await, sql).await)).await;
-    assert_eq!(
-        query_integer(&client, "SELECT id FROM pages WHERE id < 1010000 ORDER BY body OFFSET 9999").await,
-        1_009_999
-    );
-    assert_peak_within_cap(&cluster, "frontend-0");
-}
-
-#[tokio::test]
-async fn indexes_that_do_not_fit_move_to_files_with_their_table() {
-    let cluster = start_cluster(&["ingest"]);
-    let client = cluster.connect(0).await;
-    create_pages(&client).await;
-    let lookup = create_large_indexes(&client, "pages").await;
-    wait_for_metric(&cluster, "ingest-0", "tidemark_cold_rows", |count| count > 30_000.0).await;
-    wait_for_metric(&cluster, "ingest-0", "tidemark_suspended_index_builds", |count| count == 0.0).await;
-    assert_eq!(query_integer(&client, &lookup).await, 1_000_020);
+    let indexes = ["body", "body, id", "id, body"].map(|columns| format!("CREATE INDEX ON pages ({columns})"));
+    query_rows(&client, &indexes.join(";")).await;
+    wait_for_metric(&cluster, "ingest-0", "tidemark_suspended_index_builds", |count| count > 0.0).await;
+    let lookup = "SELECT id FROM pages WHERE body = repeat('1000020', 143)";
+    assert_eq!(query_integer(&client, lookup).await, 1_000_020);
     assert!(insert_pages(&client, 40).await);
-    assert_peak_within_cap(&cluster, "ingest-0");
-}
-
-#[tokio::test]
-async fn an_index_of_a_view_that_does_not_fit_is_built_once_it_does() {
-    let cluster = start_cluster(&["compute"]);
-    let client = cluster.connect(0).await;
-    create_pages(&client).await;
-    query_rows(&client, "CREATE MATERIALIZED VIEW copies AS TABLE pages").await;
-    let lookup = create_large_indexes(&client, "copies").await;
-    wait_for_metric(&cluster, "compute-0", "tidemark_suspended_index_builds", |count| count > 0.0).await;
-    assert_eq!(query_integer(&client, &lookup).await, 1_000_020);
     delete_pages(&client, 2..20).await;
-    // The deletions' history and the resumed build can together stop the view, which is then rebuilt.
-    wait_until(async || try_statement(&client, &lookup).await.then_some(()).ok_or("the view has stopped".into())).await;
-    wait_for_metric(&cluster, "compute-0", "tidemark_suspended_index_builds", |count| count == 0.0).await;
-    assert_eq!(query_integer(&client, &lookup).await, 1_000_020);
-    assert_peak_within_cap(&cluster, "compute-0");
+    wait_for_metric(&cluster, "ingest-0", "tidemark_suspended_index_builds", |count| count == 0.0).await;
+    assert_eq!(query_integer(&client, lookup).await, 1_000_020);
+    assert_peak_within_cap(&cluster, "ingest-0");
 }
 
 #[tokio::test]

@@ -7,12 +7,10 @@ use crate::resource_limits::build_flags;
 
 #[tokio::test]
 async fn a_full_ingest_worker_refuses_insertions_and_accepts_deletions() {
-    // Unlike the node's limit, that of writes does not shrink the history. With its default budget, each of the last
-    // insertions would wait for seconds until older ones have expired, and then succeed.
     let flags = [
-        "--set=ingest.history-budget-bytes=1000000",
         "--ingest-workers=1",
         "--set=ingest.write-memory-limit-bytes=200000000",
+        "--set=ingest.history-budget-bytes=1000000",
     ];
     let cluster = TestCluster::start(&build_flags(&flags));
     let client = cluster.connect(0).await;

@@ -5,7 +5,7 @@ use crate::common::{get_binary_path, query_error};
 
 const PASSWORD: &str = "correct-horse";
 
-pub fn read_logs(directory: &std::path::Path) -> String {
+fn read_logs(directory: &std::path::Path) -> String {
     let paths = std::fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
     let read_path = |path: std::path::PathBuf| match path.extension() {
         Some(extension) if extension == "log" => std::fs::read_to_string(path).unwrap_or_default(),

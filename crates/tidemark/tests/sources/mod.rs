@@ -2,7 +2,6 @@
 
 mod access;
 mod faults;
-mod kafka;
 mod rows;
 mod schema_changes;
 mod upstream;
@@ -29,15 +28,6 @@ async fn connect_with_recency(cluster: &TestCluster) -> Client {
     let client = cluster.connect(0).await;
     query_rows(&client, "SET real_time_recency = on; SET statement_timeout = '100s'").await;
     client
-}
-
-/// Waits until the source has `status`, and an error that contains each of `fragments`.
-async fn wait_for_source_error(client: &Client, status: &str, fragments: &[&str]) {
-    wait_until(async || {
-        let row = query_rows(client, "SELECT status, error FROM tidemark.sources").await.remove(0);
-        (row.starts_with(status) && fragments.iter().all(|fragment| row.contains(fragment))).then_some(()).ok_or(row)
-    })
-    .await;
 }
 
 impl Fixture {
@@ -75,8 +65,15 @@ impl Fixture {
         assert_eq!(results[0], results[1], "{query} after {change}");
     }
 
+    /// Waits until the source has `status`, and an error that contains each of `fragments`.
     async fn wait_for_error(&self, status: &str, fragments: &[&str]) {
-        wait_for_source_error(&self.client, status, fragments).await;
+        wait_until(async || {
+            let row = query_rows(&self.client, "SELECT status, error FROM tidemark.sources").await.remove(0);
+            (row.starts_with(status) && fragments.iter().all(|fragment| row.contains(fragment)))
+                .then_some(())
+                .ok_or(row)
+        })
+        .await;
     }
 
     async fn count_table_snapshots(&self) -> f64 {

@@ -3,13 +3,12 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
 use super::Injector;
 use super::overload::EXPENSIVE_JOIN;
-use crate::history::Promise;
 use crate::workload::RECOVERY_TIMEOUT;
 use crate::workload::schema::choose_clusters;
 
@@ -42,18 +41,12 @@ impl Injector<'_> {
             let earlier = if is_first_statement { None } else { Some(connection.query_integer(TABLE_SQL).await?) };
             let sql = format!("SELECT (TABLE {view}), ({TABLE_SQL}), mz_now(); COMMIT");
             let [actual, expected, timestamp] = *connection.query_integers(&sql).await?.first().context("no row")?;
-            let description = format!(
+            ensure!(
+                actual == expected && expected >= acknowledged && earlier.is_none_or(|earlier| earlier == expected),
                 "{view} has {actual} at {timestamp} and its table {expected}, after {earlier:?} and {acknowledged} commits"
             );
-            if actual != expected || earlier.is_some_and(|earlier| earlier != expected) {
-                self.workload.report_violation(Promise::Recomputation, description);
-            } else if expected < acknowledged {
-                self.workload.report_violation(Promise::RealTimeOrder, description);
-            }
             let sql = format!("SELECT (TABLE {view}) - ({TABLE_SQL}) AS OF {}", timestamp - SKIPPED_TIME_AGE_MS);
-            if read_count > 0 && connection.query_integer(&sql).await? != 0 {
-                self.workload.report_violation(Promise::Recomputation, format!("{sql} is not 0"));
-            }
+            ensure!(read_count == 0 || connection.query_integer(&sql).await? == 0, "{sql} is not 0");
             read_count += usize::from(connection.query_integer(UPPER_SQL).await? <= timestamp);
             sleep(WRITE_PAUSE).await;
         }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use tokio::time::{Instant, sleep, timeout};
+use anyhow::{Context, bail, ensure};
+use tokio::time::{sleep, timeout};
 
 use super::Injector;
 use super::rollback::connect_with_retry;
@@ -38,25 +38,18 @@ async fn wait_for_integer(connection: &Connection, sql: &str, expected: i64) -> 
     result.with_context(|| format!("{sql} gives {last_result:?}, expected {expected}"))
 }
 
-fn build_insert(first_id: i64, row_count: i64) -> String {
-    format!("INSERT INTO pages SELECT {first_id} + id, repeat('p', 5000) FROM generate_series(0, {row_count} - 1) id")
-}
-
-/// Inserts [`MAX_ROW_COUNT`] rows. One transaction of them all must be refused, and small ones only until rows have left memory.
-async fn fill_table(connection: &Connection) -> anyhow::Result<()> {
-    let try_insert = async |sql: String| match connection.execute_sql(&sql).await {
-        Err(failure) if failure.code == OUT_OF_MEMORY => Ok(false),
-        result => result.map(|()| true),
-    };
-    let is_admitted = try_insert(build_insert(1, MAX_ROW_COUNT)).await?;
-    ensure!(!is_admitted, "{MAX_ROW_COUNT} rows were admitted at once, which is twice the memory of a follower");
-    for first_id in (1..MAX_ROW_COUNT).step_by(BATCH_ROW_COUNT as usize) {
-        let deadline = Instant::now() + RECOVERY_TIMEOUT;
-        while !try_insert(build_insert(first_id, BATCH_ROW_COUNT)).await? {
-            ensure!(Instant::now() < deadline, "the insertion of row {first_id} stays refused");
+/// Inserts rows until a write gets 53200, and returns their number.
+async fn fill_table(connection: &Connection) -> anyhow::Result<i64> {
+    let mut row_count = 0;
+    while row_count < MAX_ROW_COUNT {
+        let rows = format!("SELECT {row_count} + id, repeat('p', 5000) FROM generate_series(1, {BATCH_ROW_COUNT}) id");
+        match connection.execute_sql(&format!("INSERT INTO pages {rows}")).await {
+            Err(failure) if failure.code == OUT_OF_MEMORY => return Ok(row_count),
+            result => result?,
         }
+        row_count += BATCH_ROW_COUNT;
     }
-    Ok(())
+    bail!("{row_count} rows were admitted, which is twice the memory of a follower")
 }
 
 /// Returns an error once one of `nodes` has 1.25 times its limit.
@@ -91,16 +84,17 @@ impl Injector<'_> {
             // A worker limits writes once it has answered a request for a grant.
             sleep(Duration::from_secs(5)).await;
             cluster.wait_until_all_up().await?;
-            fill_table(connection).await?;
+            let row_count = fill_table(connection).await? + 1;
+            ensure!(row_count > MAX_ROW_COUNT / 10, "only {row_count} rows were admitted");
             connection.execute_sql("CREATE INDEX ON pages (body)").await?;
             restart_with_limit(cluster, nodes[0]).await?;
-            wait_for_integer(connection, "TABLE total", MAX_ROW_COUNT + 1).await?;
-            for remainder in 1..30 {
-                connection.execute_sql(&format!("DELETE FROM pages WHERE id % 30 = {remainder}")).await?;
+            wait_for_integer(connection, "TABLE total", row_count).await?;
+            for remainder in 1..10 {
+                connection.execute_sql(&format!("DELETE FROM pages WHERE id % 10 = {remainder}")).await?;
             }
             let upsert = "INSERT INTO pages VALUES (0, 'p') ON CONFLICT (id) DO UPDATE SET body = 'p' RETURNING id";
             wait_for_integer(connection, upsert, 0).await?;
-            wait_for_integer(connection, "SELECT count(*) FROM copies", MAX_ROW_COUNT / 30 + 1).await
+            wait_for_integer(connection, "SELECT count(*) FROM copies", row_count / 10 + 1).await
         };
         tokio::select! {
             biased;

@@ -15,7 +15,6 @@ mod paused_commit;
 mod quorum;
 mod rollback;
 mod serving;
-mod tables;
 mod upgrade;
 mod zones;
 
@@ -134,11 +133,6 @@ impl Injector<'_> {
             | FaultKind::TornTail
             | FaultKind::CorruptTail => self.restart_node(kind).await?,
             FaultKind::CorruptLog => self.restart_with_corrupt_files("wal").await?,
-            FaultKind::CorruptCheckpoint
-                if self.cluster.topology.list_ingest_workers().contains(&self.node) && self.random.random() =>
-            {
-                self.restart_with_corrupt_table_files().await?
-            }
             FaultKind::CorruptCheckpoint => self.restart_with_corrupt_files("snapshot").await?,
             FaultKind::CrashLoop => {
                 for _ in 0..5 {
@@ -169,8 +163,6 @@ impl Injector<'_> {
             FaultKind::FullHistoryDisks => self.fill_history_disks().await?,
             FaultKind::LaggingView => self.overload_one_view().await?,
             FaultKind::OverloadedViews => self.overload_views().await?,
-            FaultKind::TableRepartition => self.repartition_tables().await?,
-            FaultKind::LogRemoval => self.replace_logs().await?,
             FaultKind::Repartition => self.repartition_views().await?,
             FaultKind::RegainedLeadership => self.rotate_leadership().await?,
             FaultKind::OracleSkew => self.skew_oracle().await,
@@ -424,16 +416,6 @@ impl Injector<'_> {
             self.workload.report_violation(Promise::Retention, description);
         }
         Ok(())
-    }
-
-    /// No start reads these files whole, so a read, a write or the scrub must find the damage while the node serves.
-    async fn restart_with_corrupt_table_files(&mut self) -> anyhow::Result<()> {
-        self.cluster.kill_node(self.node).await?;
-        self.cluster.platform.corrupt_files(&self.cluster.get_data_directory(self.node), "table", &mut self.random)?;
-        self.cluster.start_node(self.node)?;
-        self.wait_until_ready(0).await?;
-        sleep(Duration::from_secs(3)).await;
-        self.wait_until_ready(0).await
     }
 
     /// Waits for `/readyz` of the node's process that has `port_offset`.

@@ -43,9 +43,18 @@ impl Injector<'_> {
 
     /// Fails unless the frontend `frontend_index` writes every log, and then reads a replicated view.
     pub(super) async fn check_service(&self, frontend_index: usize) -> anyhow::Result<()> {
-        let connection = self.workload.connect_during_recovery(frontend_index).await?;
+        let started_at = Instant::now();
+        // A new session needs a read timestamp, and each attempt has a short timeout.
+        while let Err(error) = self.workload.connect(frontend_index, RECOVERY_TIMEOUT).await {
+            ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "frontend-{frontend_index} accepts no session: {error}");
+            sleep(FAILOVER_WAIT / 10).await;
+        }
         self.workload.write_every_log(frontend_index).await?;
-        connection.query_integer("SELECT count(*) FROM totals").await?;
+        self.workload
+            .connect(frontend_index, RECOVERY_TIMEOUT)
+            .await?
+            .query_integer("SELECT count(*) FROM totals")
+            .await?;
         Ok(())
     }
 

@@ -142,12 +142,7 @@ impl PagedScan {
     }
 
     fn start_parts(&mut self) {
-        let split = SplitPeeks::split_call(
-            &self.client.cluster.get_metadata(),
-            self.timestamp,
-            self.routing_timestamp,
-            &self.group,
-        );
+        let split = SplitPeeks::split_call(&self.client.cluster.get_metadata(), self.routing_timestamp, &self.group);
         let peeks = split.map_or_else(|| self.group.to_vec(), |(_, peeks)| peeks);
         let create_part = |peek| Part { peek, attempt: None, has_page: false, last_key: Key::EMPTY };
         self.parts = peeks.into_iter().map(create_part).collect();
@@ -250,7 +245,7 @@ impl PagedScan {
         if metadata.catalog.get_item(collection).is_none() {
             return Err(build_dropped_error(&metadata.catalog, collection));
         }
-        let mut is_replaced = metadata.is_misrouted(partition, self.timestamp);
+        let mut is_replaced = metadata.is_retired(partition);
         match self.refusals.get(&partition).and_then(|refusals| find_final_refusal(&metadata, partition, refusals)) {
             Some(Refusal::Failed(error)) => return Err(error.clone()),
             Some(Refusal::Compacted { since }) => {

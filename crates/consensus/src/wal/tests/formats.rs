@@ -40,7 +40,6 @@ fn format_3_has_the_golden_bytes() {
     let header =
         SegmentHeader { identity: (&identity).into(), previous_length: 300, vote: Some(VOTE.into()), salt: Some(5) };
     let descriptor = SnapshotDescriptor {
-        attachments: Vec::new(),
         id: 9,
         position: POSITION,
         membership: (POSITION, build_membership()),

@@ -26,7 +26,6 @@ use super::operands::Updates;
 use crate::consolidation::take_consolidated;
 use crate::graph::{ColumnList, Output, decode_batch, list_columns};
 use crate::state::{RowMultiset, Slot};
-use crate::transfer::{StateReader, StateWriter};
 
 const LEFT: usize = 0;
 const RIGHT: usize = 1;
@@ -38,7 +37,7 @@ const MAX_IMMEDIATE_FANOUT: usize = 8;
 const MAX_MULTIPLICITY: Diff = 1 << 52;
 
 #[inline(always)]
-pub(super) fn multiply_diffs(left: Diff, right: Diff) -> SqlResult<Diff> {
+fn multiply_diffs(left: Diff, right: Diff) -> SqlResult<Diff> {
     let product = left.checked_mul(right).filter(|product| product.unsigned_abs() <= MAX_MULTIPLICITY as u64);
     product.ok_or_else(report_excessive_multiplicity)
 }
@@ -257,23 +256,5 @@ impl KeyedOperator for Join {
 
     fn list_working_set(&self, working_set: &mut WorkingSet) {
         self.layouts.iter().for_each(|layout| working_set.add_buffer(&layout.stored_columns));
-    }
-
-    fn export_unkeyed_state(&self, writer: &mut StateWriter) -> SqlResult<()> {
-        self.residual.iter().try_for_each(|residual| writer.write_uncounted_value(&residual.has_failed))
-    }
-
-    fn import_unkeyed_state(&mut self, reader: &mut StateReader) -> SqlResult<()> {
-        self.residual.iter_mut().try_for_each(|residual| reader.read_value().map(|flag| residual.has_failed = flag))
-    }
-
-    fn prefetch_state(sides: &Self::State) {
-        sides.iter().for_each(RowMultiset::prefetch_all_rows);
-    }
-
-    fn list_key_copies(&self, key_index: usize) -> Vec<usize> {
-        let [left, right] = self.layouts.each_ref().map(|layout| layout.key[key_index].as_column());
-        let right = right.filter(|_| self.kind == JoinKind::Inner).map(|column| self.layouts[LEFT].arity + column);
-        left.filter(|_| self.kind != JoinKind::Full).into_iter().chain(right).collect()
     }
 }

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
 use tidemark_columnar::{Column, ColumnType};
 use tidemark_expr::{Accumulator, AggregateExpr, AggregateKind, Mfp, ScalarExpr};
 use tidemark_repr::work::charge_rows;
@@ -14,7 +13,7 @@ use crate::state::{EntryId, Group, KeyTable};
 pub(super) type Groups = KeyTable<Group, Cell>;
 
 /// A part of the state of a group. Its accumulators come first.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) enum Cell {
     Accumulator(Accumulator),
     /// The last result of an aggregate that is slow to finish, as a row of one column.

@@ -200,8 +200,4 @@ impl KeyedOperator for Reduce {
         working_set.add_value(&self.inputs[..]);
         working_set.add_value(&self.results[..]);
     }
-
-    fn list_key_copies(&self, key_index: usize) -> Vec<usize> {
-        vec![key_index]
-    }
 }

@@ -412,8 +412,8 @@ impl Simulation {
         } else {
             effects
                 .writes
-                .into_iter()
-                .for_each(|(partition, writes)| tables.load_and_apply_writes(partition, cut.timestamp, writes));
+                .iter()
+                .for_each(|(&partition, writes)| tables.apply_writes(partition, cut.timestamp, writes));
         }
         tables.advance_upper(state.get_upper());
         *applied_cut_count += 1;
@@ -439,12 +439,11 @@ impl Simulation {
         replica.finish_bulk_write();
         let header = CheckpointHeader { metadata_version: 0, state: replica.state.clone() };
         let mut file = Vec::new();
-        PinnedCheckpoint::new(header, &replica.tables, usize::MAX)
+        PinnedCheckpoint::new(header, &replica.tables)
             .unwrap()
             .write_to(&mut file, &Default::default(), u64::MAX)
             .unwrap();
-        let (header, tables) =
-            CheckpointReader::open(file.as_slice()).unwrap().load_tables(Vec::new(), |_| false).unwrap();
+        let (header, tables) = CheckpointReader::open(file.as_slice()).unwrap().load_tables(|_| false).unwrap();
         (replica.state, replica.tables) = (header.state, tables);
         self.change_leader(log);
     }

@@ -20,7 +20,7 @@ use tidemark_expr::{LocalId, RelationExpr, RouteId, ScalarExpr};
 use tidemark_repr::{CollectionId, planted};
 
 use super::growth::{CopyBudget, measure_plan_height};
-use super::{can_operator_fail, plan_view};
+use super::{can_operator_fail, optimize_dataflow};
 use crate::limits::MAX_PLAN_DEPTH;
 
 /// Each exchange costs every cut a hop, and a message for each pair of partitions. A plan with more is not split.
@@ -100,7 +100,7 @@ struct Planner<'a> {
 
 /// Returns the stages of the materialized view `item`, or `None` if it must stay on one worker.
 pub fn plan_stages(catalog: &Catalog, item: &Item, hot_keys: &HotKeys) -> Option<PhysicalPlan> {
-    let plan = plan_view(item.as_materialized_view()?, catalog);
+    let plan = optimize_dataflow(item.as_materialized_view()?.plan.clone(), catalog);
     let is_partitioned = |id| catalog.get_item(id).is_some_and(|input| input.get_partition_count() > 1);
     let mut planner = Planner {
         catalog,
@@ -118,13 +118,7 @@ pub fn plan_stages(catalog: &Catalog, item: &Item, hot_keys: &HotKeys) -> Option
     let columns = output.find_key_columns();
     let output = StagePlan { relation: output.plan, is_split: output.distribution == Distribution::Split };
     let has_split_stage = planner.exchanges.iter().chain([&output]).any(|stage| stage.is_split);
-    has_split_stage.then(|| PhysicalPlan {
-        exchanges: planner.exchanges,
-        output,
-        columns,
-        hot_keys: hot_keys.clone(),
-        shared_stage: None,
-    })
+    has_split_stage.then(|| PhysicalPlan { exchanges: planner.exchanges, output, columns, hot_keys: hot_keys.clone() })
 }
 
 impl Planner<'_> {

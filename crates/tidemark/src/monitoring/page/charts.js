@@ -16,7 +16,7 @@ const compareWorkers = (first, second) => (first.nodes[0] ?? "").localeCompare(s
 function createMark(collection, view, ...children) {
   const lagClass = collection.lag && (collection.lag.input === null ? "lagging" : "waiting");
   const classes = [
-    (collection.statistics?.error ? "failing" : lagClass) ?? (collection.cluster === null ? "table" : "current"),
+    lagClass ?? (collection.cluster === null ? "table" : "current"),
     view.isHighlighted(collection) ? "" : "dimmed",
     collection === view.selected ? "selected" : "",
   ];

@@ -16,9 +16,6 @@ export function createSvgElement(tag, attributes, ...children) {
   return fillElement(document.createElementNS(SVG_NAMESPACE, tag), attributes, children);
 }
 
-export const createLink = ({ id, name }) => createElement("button", { "data-id": id }, name);
-export const createStatus = (text, isGood) => createElement("span", { class: isGood ? "good" : "bad" }, text);
-
 export function createTable(header, rows, emptyText) {
   if (rows.length === 0) return createElement("div", { class: "empty" }, emptyText);
   const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell ?? "")));

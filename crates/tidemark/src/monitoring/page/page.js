@@ -1,9 +1,7 @@
-// Polls the overview and renders it. The selected collection is the URL's fragment and the ranking is its query, so a link keeps both.
+// Polls the overview and renders it. The selected collection is the URL's fragment, so a link keeps it.
 
 import { drawFrontiers, drawGraph } from "./charts.js";
-import { createElement, createLink, createStatus, createTable, describeCollection, formatBytes, formatDuration, groupBy } from "./format.js";
-import { drawTrends } from "./trends.js";
-import { computeFigures, describeView, isFigure, renderFailures, renderRanking } from "./views.js";
+import { createElement, createTable, describeCollection, formatBytes, formatDuration, groupBy } from "./format.js";
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 5000;
@@ -16,14 +14,13 @@ const ROLE_HISTOGRAMS = new Map([
   ["coordinator", { fsync: "tidemark_wal_write_seconds" }],
   ["ingest", { fsync: "tidemark_wal_write_seconds", apply: "tidemark_log_cut_apply_seconds" }],
   ["compute", { step: "tidemark_view_step_seconds" }],
-  ["serving", {}],
 ]);
 
 /** The latest overviews, oldest first. */
 const overviews = [];
-/** The horizontal position of the pointer within a chart, or null. */
-let pointerOffset = null;
 const getElement = (id) => document.getElementById(id);
+const createLink = ({ id, name }) => createElement("button", { "data-id": id }, name);
+const createStatus = (text, isGood) => createElement("span", { class: isGood ? "good" : "bad" }, text);
 const isReady = (node) => node.health !== null && node.health.unready_reason === null;
 
 /** Returns the identifiers of `selected`, its transitive inputs and its transitive readers. */
@@ -46,20 +43,17 @@ function buildView({ collections, timestamp }) {
   const search = getElement("search").value.trim().toLowerCase();
   const isMatch = ({ name, nodes }) => [name, ...nodes].some((text) => text.toLowerCase().includes(search));
   const isHighlighted = (collection) => (selected ? lineage.has(collection.id) : isMatch(collection));
-  const figures = computeFigures(overviews.at(-1), overviews[0]);
-  return { collections, timestamp, byId, selected, lineage, search, isMatch, isHighlighted, figures };
+  return { collections, timestamp, byId, selected, lineage, search, isHighlighted };
 }
 
 function renderSummary({ timestamp, collections, nodes }) {
   const viewCount = collections.filter(({ cluster }) => cluster !== null).length;
   const laggingCount = collections.filter(({ lag }) => lag).length;
-  const failingCount = collections.filter(({ statistics }) => statistics?.error).length;
   const readyCount = nodes.filter(isReady).length;
   const entries = [
     ["Read timestamp", `${timestamp} (${new Date(timestamp).toISOString().slice(11, 19)} UTC)`],
     ["Tables", collections.length - viewCount],
     ["Materialized views", viewCount],
-    ["Failing", createStatus(failingCount, failingCount === 0)],
     ["Lagging", createStatus(laggingCount, laggingCount === 0)],
     ["Nodes ready", createStatus(`${readyCount} of ${nodes.length}`, readyCount === nodes.length)],
   ];
@@ -67,7 +61,7 @@ function renderSummary({ timestamp, collections, nodes }) {
   getElement("summary").replaceChildren(...entries.map(createEntry));
 }
 
-function renderSelection({ selected, collections, timestamp, search, isHighlighted, figures }) {
+function renderSelection({ selected, collections, timestamp, search, isHighlighted }) {
   const createList = (title, members) =>
     createElement("p", {}, `${title} (${members.length}): `, ...members.slice(0, MAX_LISTED_MATCHES).map(createLink));
   const paragraphs = selected
@@ -75,24 +69,9 @@ function renderSelection({ selected, collections, timestamp, search, isHighlight
         createElement("p", {}, createElement("b", {}, selected.name), ` ${describeCollection(selected, timestamp)}`),
         createList("Inputs", collections.filter(({ id }) => selected.inputs.includes(id))),
         createList("Readers", collections.filter(({ inputs }) => inputs.includes(selected.id))),
-        ...(selected.cluster === null ? [] : describeView(selected, figures.get(selected.id))),
       ]
-    : [search === "" ? createElement("p", { class: "empty" }, "Select a view for its inputs, its readers and its query.") : createList("Matches", collections.filter(isHighlighted))];
+    : search === "" ? [] : [createList("Matches", collections.filter(isHighlighted))];
   getElement("selection").replaceChildren(...paragraphs);
-  // Replacing equal text would end a selection that the user is about to copy.
-  const sql = selected?.sql?.trim() ?? "";
-  if (getElement("sql").textContent !== sql) getElement("sql").textContent = sql;
-}
-
-function renderThrottles({ throttles }) {
-  const rows = [...groupBy(throttles, ({ schema, name }) => `${schema}.${name}`)].map(([table, causes]) => [
-    table,
-    createStatus(`${Math.round(causes[0].rows_per_second)} rows/s`, false),
-    formatDuration(causes[0].duration_ms),
-    causes.map(({ view_name }) => view_name).join(", "),
-  ]);
-  const header = ["Throttled table", "Limit", "For", "Slowest views"];
-  getElement("throttles").replaceChildren(...(rows.length ? [createTable(header, rows)] : []));
 }
 
 /** Lists each root cause once, with the collection that it delays most. */
@@ -162,11 +141,6 @@ function renderPage() {
   const view = buildView(overview);
   renderSummary(overview);
   renderSelection(view);
-  renderFailures(getElement("failures"), view);
-  const sortKey = new URLSearchParams(location.search).get("sort");
-  renderRanking(getElement("views"), view, isFigure(sortKey) ? sortKey : "cores");
-  drawTrends(overview.trends, pointerOffset);
-  renderThrottles(overview);
   renderLags(view);
   renderHolds(overview);
   renderNodes(overview);
@@ -181,7 +155,7 @@ function showAlert(message) {
 async function pollOverview() {
   try {
     // `fetch` refuses a URL that inherits credentials from the page's.
-    const url = new URL(`overview.json?selected=${Number(location.hash.slice(1))}`, location.origin + location.pathname);
+    const url = new URL("overview.json", location.origin + location.pathname);
     const response = await fetch(url, { signal: AbortSignal.timeout(POLL_TIMEOUT_MS) });
     if (!response.ok) throw new Error(await response.text());
     const overview = await response.json();
@@ -198,25 +172,14 @@ async function pollOverview() {
   setTimeout(pollOverview, POLL_INTERVAL_MS);
 }
 
-function handleActivation(event) {
-  const sortKey = event.target.closest("[data-sort]")?.dataset.sort;
-  if (sortKey !== undefined) {
-    history.replaceState(null, "", `?sort=${sortKey}${location.hash}`);
-    return renderPage();
-  }
+function selectCollection(event) {
   const id = event.target.closest("[data-id]")?.dataset.id;
-  if (id !== undefined || event.target.closest("#frontiers, #graph")) location.hash = id === location.hash.slice(1) ? "" : (id ?? "");
+  if (id !== undefined || event.target.closest("svg")) location.hash = id === location.hash.slice(1) ? "" : (id ?? "");
 }
 
 // A poll can replace an element between press and release, which would cancel a click. A keyboard's click has no count.
-addEventListener("pointerdown", (event) => event.button === 0 && handleActivation(event));
-addEventListener("click", (event) => event.detail === 0 && handleActivation(event));
-addEventListener("pointermove", (event) => {
-  const chart = event.target.closest?.("figure svg");
-  if (!chart && pointerOffset === null) return;
-  pointerOffset = chart ? event.clientX - chart.getBoundingClientRect().left : null;
-  if (overviews.length) drawTrends(overviews.at(-1).trends, pointerOffset);
-});
+addEventListener("pointerdown", (event) => event.button === 0 && selectCollection(event));
+addEventListener("click", (event) => event.detail === 0 && selectCollection(event));
 addEventListener("hashchange", renderPage);
 addEventListener("resize", renderPage);
 getElement("search").addEventListener("input", () => {
