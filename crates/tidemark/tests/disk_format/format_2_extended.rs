@@ -10,9 +10,10 @@ use crate::disk_format::format_2::check_history;
 pub const ARCHIVE: &str = "../format-2-extended/files.tar.gz";
 const EXPECTED_FILE: &str = "../format-2-extended/expected.tsv";
 
-async fn check_recorded_queries(cluster: &TestCluster) {
+/// Runs the query at the start of each line of `recorded_queries`, and compares its rows with the rest of the line.
+pub async fn check_recorded_queries(cluster: &TestCluster, recorded_queries: &str) {
     let (client, mut mismatches) = (cluster.connect(0).await, Vec::new());
-    for line in include_str!("../fixtures/format-2-extended/queries.tsv").lines() {
+    for line in recorded_queries.lines() {
         let fields = Vec::from_iter(line.split('\t'));
         let (mut rows, error) = match client.simple_query(fields[0]).await {
             Ok(messages) => (format_rows(&messages), None),
@@ -28,7 +29,7 @@ async fn check_recorded_queries(cluster: &TestCluster) {
 
 async fn check_deployment(cluster: &TestCluster) {
     check_history(cluster).await;
-    check_recorded_queries(cluster).await;
+    check_recorded_queries(cluster, include_str!("../fixtures/format-2-extended/queries.tsv")).await;
     // The deployment of the fixture started with a restore.
     assert!(cluster.run_tool(&["confirm-passwords", "--all"]).status.success());
     for schema in ["checkpointed", "logged"] {

@@ -6,6 +6,7 @@ mod durability;
 mod format_1;
 mod format_2;
 mod format_2_extended;
+mod format_3;
 mod passwords;
 mod permissions;
 mod recovery;

@@ -1,0 +1,55 @@
+//! A data directory and a backup of 86331099 must open whole.
+//!
+//! `fixtures/format-3/generate.py` wrote both with that build, and `queries.tsv` has its answers. They never change.
+//! Edit an answer only when it is corrected on purpose. The upstream of the fixture's sources does not resolve.
+
+use crate::common::{TestCluster, query_error, query_rows};
+use crate::disk_format::format_1::{TOPOLOGY, check_objects, connect_as, extract_archive_directory};
+use crate::disk_format::format_2_extended::check_recorded_queries;
+
+pub const ARCHIVE: &str = "../format-3/files.tar.gz";
+const EXPECTED_FILE: &str = "../format-3/expected.tsv";
+
+async fn check_deployment(cluster: &TestCluster) {
+    check_recorded_queries(cluster, include_str!("../fixtures/format-3/queries.tsv")).await;
+    let client = cluster.connect(0).await;
+    for schema in ["checkpointed_live", "logged_live"] {
+        let analyst = connect_as(cluster, &format!("{schema}_analyst"), "fixture").await.unwrap();
+        assert_eq!(query_rows(&analyst, "SHOW TimeZone").await, ["Asia/Tokyo"]);
+        assert_eq!(query_error(&analyst, &format!("TABLE {schema}.loads")).await.0, "42501");
+        query_rows(&client, &format!("CREATE TABLE {schema}.later AS SELECT 2")).await;
+        assert_eq!(query_rows(&analyst, &format!("SELECT * FROM {schema}.granted, {schema}.later")).await, ["1|2"]);
+        query_rows(&client, &format!("DROP TABLE {schema}.later")).await;
+    }
+}
+
+/// Checks that the replaced views of the fixture follow the inputs of their last definitions.
+async fn check_maintenance(cluster: &TestCluster) {
+    let client = cluster.connect(0).await;
+    for schema in ["checkpointed_live", "logged_live"] {
+        query_rows(&client, &format!("INSERT INTO {schema}.returns VALUES (3, 7, 100)")).await;
+        let views = format!("{schema}.dock_totals, {schema}.largest, {schema}.heavy_count");
+        assert_eq!(query_rows(&client, &format!("SELECT * FROM {views} WHERE dock = 7")).await, ["7|220|3|220|3"]);
+    }
+}
+
+#[tokio::test]
+async fn a_data_directory_opens_whole() {
+    let mut cluster = TestCluster::start_in(extract_archive_directory(ARCHIVE, "data"), &TOPOLOGY);
+    check_deployment(&cluster).await;
+    check_objects(&cluster, EXPECTED_FILE).await;
+    cluster.crash_and_restart();
+    check_deployment(&cluster).await;
+    check_maintenance(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_backup_restores_whole() {
+    let backup_directory = extract_archive_directory(ARCHIVE, "backup");
+    let cluster = TestCluster::start(&TOPOLOGY);
+    let output = cluster.run_tool(&["restore", backup_directory.path().to_str().unwrap()]);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    check_deployment(&cluster).await;
+    check_objects(&cluster, EXPECTED_FILE).await;
+    check_maintenance(&cluster).await;
+}
