@@ -1,6 +1,6 @@
 //! The encoding of every value that a replica stores.
 //!
-//! A stored type is separate from the types in memory and on the wire, and golden bytes pin it. Formats 2 and 3
+//! A stored type is separate from the types in memory and on the wire, and golden bytes pin it. Formats 2 to 4
 //! are MessagePack with named fields; frequent values have names of one letter. A type grows without a new version by:
 //!
 //! - a new variant, or
@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{LogPosition, NodeId};
 
-/// A type of the current format, which also decodes its values of format 2.
+/// A type of the current format, which also decodes its values of formats 2 and 3.
 pub trait Stored: Serialize + DeserializeOwned {
     /// The same value in format 1. This type never changes.
     type Format1: DeserializeOwned;
@@ -50,13 +50,15 @@ pub enum Format {
     Version1 = 1,
     /// Only read.
     Version2 = 2,
-    /// Read and written.
+    /// Only read.
     Version3 = 3,
+    /// Read and written.
+    Version4 = 4,
 }
 
 impl Format {
     /// The format that this build writes.
-    pub const CURRENT: Self = Self::Version3;
+    pub const CURRENT: Self = Self::Version4;
 
     /// Returns the format with the number `version`, or the error for a file of a later build.
     pub fn from_version(version: u32) -> io::Result<Self> {
@@ -64,8 +66,9 @@ impl Format {
             1 => Ok(Self::Version1),
             2 => Ok(Self::Version2),
             3 => Ok(Self::Version3),
+            4 => Ok(Self::Version4),
             _ => Err(io::Error::other(format!(
-                "the files have format version {version}, and this build reads 1 to 3; run the build that wrote them"
+                "the files have format version {version}, and this build reads 1 to 4; run the build that wrote them"
             ))),
         }
     }
@@ -75,7 +78,9 @@ impl Format {
         // The checksum of `bytes` has matched, so a failure is no corruption, and must not cause a truncation.
         let result = match self {
             Self::Version1 => postcard::from_bytes(bytes).map(T::from_format_1).map_err(|error| error.to_string()),
-            Self::Version2 | Self::Version3 => rmp_serde::from_slice(bytes).map_err(|error| error.to_string()),
+            Self::Version2 | Self::Version3 | Self::Version4 => {
+                rmp_serde::from_slice(bytes).map_err(|error| error.to_string())
+            }
         };
         result.map_err(|cause| {
             io::Error::other(format!("cannot decode a stored value ({cause}); run the build that wrote it"))

@@ -4,10 +4,11 @@ use tidemark_catalog::metadata::{Metadata, MetadataChange, NodeStatus, Role};
 use tidemark_repr::{SqlError, SqlResult, SqlState, planted};
 use tidemark_runtime::VersionRange;
 
-/// Returns the change that gives a version to a deployment without one. A new deployment has no build to return to.
+/// Returns the change that gives a deployment a version that this build speaks. A new deployment has no build to return
+/// to. Neither has one with an earlier version, because none of its nodes can have connected to this leader.
 pub(crate) fn plan_first_version(metadata: &Metadata) -> Option<MetadataChange> {
     let VersionRange { min, max } = VersionRange::get_own();
-    (metadata.cluster_version == 0).then_some(MetadataChange::SetClusterVersion(if metadata.version == 0 {
+    (metadata.cluster_version < min).then_some(MetadataChange::SetClusterVersion(if metadata.version == 0 {
         max
     } else {
         min

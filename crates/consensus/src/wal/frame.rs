@@ -58,7 +58,7 @@ fn convert_to_u32(length: u64) -> io::Result<u32> {
 #[derive(Clone, Copy)]
 pub enum Framing {
     Version1,
-    /// Also that of format 3, whose records are the same.
+    /// Also that of formats 3 and 4, whose records are the same.
     Version2 {
         salt: Salt,
     },

@@ -1,6 +1,6 @@
 //! The stored form of commands and snapshots.
 //!
-//! No change of a type in memory can silently change or misread them. `format_3.schema` freezes the name and the type
+//! No change of a type in memory can silently change or misread them. `format_4.schema` freezes the name and the type
 //! of every field and variant, and a test compares it with the code. Decoding refuses a later version.
 //!
 //! A new field needs `#[serde(default)]`, with a default that means what older values meant. A name is never reused.
@@ -144,17 +144,17 @@ mod tests {
         let mut payload = encode_command(&Command::default()).unwrap();
         assert!(decode_command(&payload).is_ok() && decode_command(&payload[VERSION_PREFIX.len()..]).is_ok());
         payload[1] += 1;
-        assert!(decode_command(&payload).unwrap_err().to_string().contains("format version 4"));
+        assert!(decode_command(&payload).unwrap_err().to_string().contains("format version 5"));
     }
 
     #[test]
-    fn format_1_converts_to_the_golden_bytes_of_format_3() {
+    fn format_1_converts_to_the_golden_bytes_of_format_4() {
         let format_1 = b"\x01s\x01\x03\x01\x02\x01\x06\x01\x14\x03\x02\x01\x06\x01\x05\x01\x64\x09\x0a";
-        let format_3 = b"\0\x03\x82\xa5state\xc4\x01s\xa4logs\x91\x84\xa3log\x03\xa8position\x93\x02\x01\x06\
+        let format_4 = b"\0\x04\x82\xa5state\xc4\x01s\xa4logs\x91\x84\xa3log\x03\xa8position\x93\x02\x01\x06\
             \xa8advances\x91\x84\xa1t\x14\xa1p\x93\x02\x01\x06\xa1w\x91\x05\
             \xa1c\x91\x92\x64\xc4\x10\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x09\xb1compacted_through\x0a";
         let (state, logs) = decode_snapshot(format_1).unwrap();
-        assert_eq!(encode_snapshot(state.to_vec(), &logs).unwrap(), format_3);
-        assert_eq!(decode_snapshot(format_3).unwrap(), (state, logs));
+        assert_eq!(encode_snapshot(state.to_vec(), &logs).unwrap(), format_4);
+        assert_eq!(decode_snapshot(format_4).unwrap(), (state, logs));
     }
 }

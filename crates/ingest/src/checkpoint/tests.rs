@@ -60,11 +60,11 @@ fn rewrite_checkpoint(bytes: &[u8]) -> Vec<u8> {
 }
 
 #[test]
-fn format_1_converts_to_the_golden_bytes_of_format_3() {
+fn format_1_converts_to_the_golden_bytes_of_format_4() {
     let (entry, checkpoint) =
         (rewrite_entry(&build_format_1_entry()), rewrite_checkpoint(&build_format_1_checkpoint()));
     let actual = format!("{}\n{}\n", entry.escape_ascii(), checkpoint.escape_ascii());
-    assert!(actual == include_str!("format_3.txt"), "the actual bytes are:\n{actual}");
+    assert!(actual == include_str!("format_4.txt"), "the actual bytes are:\n{actual}");
     assert_eq!((rewrite_entry(&entry), rewrite_checkpoint(&checkpoint)), (entry, checkpoint));
 }
 
@@ -73,8 +73,8 @@ fn an_unknown_field_or_version_is_refused() {
     let decode_batch = |batch: &[u8]| decode_entry(&[&[5, 0, 1, batch.len() as u8], batch].concat()).unwrap_err();
     let message = decode_batch(b"\0\x02\x91\x81\xa6source\x01").to_string();
     assert!(message.contains("unknown field `source`"), "{message}");
-    let message = decode_batch(b"\0\x04\x90").to_string();
-    assert!(message.contains("format version 4"), "{message}");
+    let message = decode_batch(b"\0\x05\x90").to_string();
+    assert!(message.contains("format version 5"), "{message}");
 }
 
 #[test]

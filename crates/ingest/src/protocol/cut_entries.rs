@@ -167,7 +167,7 @@ mod tests {
     fn an_entry_keeps_its_bytes_and_is_no_batch() {
         let entry = CutEntry { after: 1, cuts: vec![(2, build_cut(4, 1))] };
         let payload = entry.clone().encode_payload().unwrap();
-        let start = b"\0\x01\0\0\0\x03\x82\xa5after\x01\xa4cuts\x91\x94\x02\x93\x03\0\x04\x91\x92\x05\xc4\x10";
+        let start = b"\0\x01\0\0\0\x04\x82\xa5after\x01\xa4cuts\x91\x94\x02\x93\x03\0\x04\x91\x92\x05\xc4\x10";
         assert_eq!(payload, [&start[..], &6u128.to_be_bytes(), &[7]].concat());
         assert_eq!(CutEntry::decode_payload(&payload).unwrap(), Some(entry));
         assert!(BatchDecoder::default().decode_entry(&payload).unwrap().is_empty());

@@ -11,7 +11,7 @@ use crate::DeploymentIdentity;
 
 /// A release that changes the result of any query, or what a stored plan can reveal, must raise this. Builds that differ
 /// in it refuse each other, because the replicas of a view would diverge, and an upgrade plans all views again.
-pub const RESULTS_VERSION: u32 = 4;
+pub const RESULTS_VERSION: u32 = 5;
 
 /// Returns a text that two builds share only if every query has the same result in both. The coordinators store it.
 pub fn format_results_version() -> String {

@@ -19,9 +19,9 @@ use tidemark_repr::planted;
 use crate::ProcessLocal;
 
 /// The latest protocol version of this build. The tests of `tidemark-protocol` pin the bytes of its messages.
-pub const PROTOCOL_VERSION: u32 = 4;
+pub const PROTOCOL_VERSION: u32 = 5;
 /// The earliest protocol version of this build.
-pub const MIN_PROTOCOL_VERSION: u32 = 4;
+pub const MIN_PROTOCOL_VERSION: u32 = 5;
 
 static MAX_VERSION: ProcessLocal<AtomicU32> = ProcessLocal::new(|| AtomicU32::new(PROTOCOL_VERSION));
 static CLUSTER_VERSION: ProcessLocal<AtomicU32> = ProcessLocal::new(|| AtomicU32::new(0));

@@ -19,8 +19,8 @@ use super::history::MissingHistory;
 use crate::files;
 
 /// All versions have one layout. Their catalogs are those of disk format 1, of format 2 before and after a32ec70
-/// extended it, and of format 3.
-const FORMAT_VERSION: u64 = 4;
+/// extended it, and of formats 3 and 4.
+const FORMAT_VERSION: u64 = 5;
 const MANIFEST_FILE: &str = "manifest.json";
 /// Holds one record, the catalog.
 pub const CATALOG_FILE: &str = "catalog.bin";

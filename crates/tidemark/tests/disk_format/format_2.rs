@@ -98,7 +98,7 @@ async fn a_new_backup_has_a_version_that_earlier_releases_refuse() {
     assert!(output.status.success(), "{output:?}");
     let manifest = std::fs::read(directory.path().join("manifest.json")).unwrap();
     let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
-    assert!(manifest["format_version"].as_u64() > Some(3), "{manifest}");
+    assert!(manifest["format_version"].as_u64() > Some(4), "{manifest}");
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn a_directory_is_refused_by_releases_before_its_last_one() {
     for node in cluster.list_nodes() {
         record = serde_json::from_slice(&std::fs::read(node.data_dir.join("identity.json")).unwrap()).unwrap();
         assert!(!record.contains_key("deployment"), "the release of format 2 would start {}", node.name);
-        assert!(record["version"].as_u64() > Some(1), "a32ec70 would start {}", node.name);
+        assert!(record["version"].as_u64() > Some(2), "86331099 would start {}", node.name);
     }
     record.remove("checksum");
     record["version"] = (record["version"].as_u64().unwrap() + 1).into();

@@ -57,7 +57,7 @@ async fn a_peer_of_protocol_version_1_is_told_both_versions() {
     let mut answer = vec![0; stream.read_u16().await.unwrap().into()];
     stream.read_exact(&mut answer).await.unwrap();
     let answer = String::from_utf8_lossy(&answer);
-    assert!(answer.contains("coordinator-0 speaks protocol version 4, and old speaks version 1"), "{answer:?}");
+    assert!(answer.contains("coordinator-0 speaks protocol version 5, and old speaks version 1"), "{answer:?}");
 }
 
 #[cfg(target_os = "linux")]

@@ -35,7 +35,7 @@ fn build_format_1_segment() -> Vec<u8> {
 }
 
 #[test]
-fn format_3_has_the_golden_bytes() {
+fn format_4_has_the_golden_bytes() {
     let identity = FileIdentity::new("test", GroupId::Log(tidemark_repr::LogId(7)));
     let header =
         SegmentHeader { identity: (&identity).into(), previous_length: 300, vote: Some(VOTE.into()), salt: Some(5) };
@@ -63,7 +63,7 @@ fn format_3_has_the_golden_bytes() {
     SyncMark { sequence: 1, length: 300 }.write_to(&mark_file).unwrap();
     frames.push(fs::read(file.path()).unwrap());
     let actual: String = frames.iter().map(|frame| format!("{}\n", frame.escape_ascii())).collect();
-    assert!(actual == include_str!("format_3.txt"), "the actual bytes are:\n{actual}");
+    assert!(actual == include_str!("format_4.txt"), "the actual bytes are:\n{actual}");
 }
 
 #[test]

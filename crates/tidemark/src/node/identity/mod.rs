@@ -33,8 +33,8 @@ const PEER_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 const REPLICA_DIRECTORIES: [&str; 2] = ["logs", "coordinator"];
 
-/// Rises with each disk format. Version 1 is format 2 as a32ec70 extended it, and version 2 is format 3.
-const DIRECTORY_VERSION: u32 = 2;
+/// Rises with each disk format. Version 1 is format 2 as a32ec70 extended it, and versions 2 and 3 are formats 3 and 4.
+const DIRECTORY_VERSION: u32 = 3;
 
 /// The contents of `identity.json`.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
