@@ -18,6 +18,7 @@ use tokio::sync::watch;
 
 use crate::budget::enforce_budgets;
 use crate::clock::{self, RoundTrips};
+use crate::closed_reports::ClosedReports;
 use crate::disk_space::DiskSpace;
 use crate::rejoin::Report;
 use crate::replica::Replica;
@@ -53,14 +54,14 @@ pub struct RaftHost(Arc<HostState>);
 
 pub(crate) type Replicas = Arc<Mutex<HashMap<GroupId, Arc<Replica>>>>;
 
-type FailedGroups = Arc<Mutex<BTreeSet<GroupId>>>;
+type SharedClosedReports = Arc<Mutex<ClosedReports>>;
 
 struct HostState {
     node_id: NodeId,
     deployment_id: String,
     transport: Arc<Transport>,
     replicas: Replicas,
-    failed_groups: FailedGroups,
+    closed_reports: SharedClosedReports,
     disk_space: Arc<DiskSpace>,
     runtime: Runtime,
 }
@@ -84,15 +85,15 @@ impl RaftHost {
         )?;
         let replicas = Replicas::default();
         let transport = Arc::new(Transport::new(node_id, incarnations, &network, resolve_address));
-        let failed_groups = FailedGroups::default();
-        let shared = (transport.clone(), replicas.clone(), failed_groups.clone());
+        let closed_reports = SharedClosedReports::default();
+        let shared = (transport.clone(), replicas.clone(), closed_reports.clone());
         let handler = move |envelope: Envelope| {
-            let (transport, replicas, failed_groups) = shared.clone();
+            let (transport, replicas, closed_reports) = shared.clone();
             let is_append = matches!(envelope.request, Request::Append(_) | Request::AppendNext(_));
             let mut reply = Box::pin(async move {
                 transport
                     .answer_envelope(envelope, |envelope| {
-                        dispatch_request(replicas, failed_groups, &transport, envelope)
+                        dispatch_request(replicas, closed_reports, &transport, envelope)
                     })
                     .await
             });
@@ -115,7 +116,7 @@ impl RaftHost {
             deployment_id,
             transport,
             replicas,
-            failed_groups,
+            closed_reports,
             disk_space,
             runtime,
         })))
@@ -140,34 +141,32 @@ impl RaftHost {
         opening.await.map_err(|_| Error::Closed)?
     }
 
-    /// Sets whether an error of the disk keeps the replica of `group` closed. The host then tells a rejoining peer what a
-    /// replica with an empty disk would, so that the peer need not wait for the repair.
+    /// Sets whether an error keeps the replica of `group` closed. The host then tells a rejoining peer what that replica may
+    /// hold, so that the peer waits for the repair only if no other member has those entries.
     pub fn set_group_failed(&self, group: GroupId, has_failed: bool) {
-        let mut failed_groups = self.0.failed_groups.lock();
-        if has_failed {
-            failed_groups.insert(group);
-        } else {
-            failed_groups.remove(&group);
-        }
+        self.0.closed_reports.lock().set_failed(group, has_failed);
     }
 
     fn start_replica(&self, config: GroupConfig) -> Result<Group> {
-        let HostState { node_id, deployment_id, transport, replicas, disk_space, runtime, .. } = &*self.0;
-        let (id, directory) = (config.id, config.directory.clone());
-        let is_open = replicas.lock().get(&id).is_some_and(|replica| !replica.is_closed.initialized());
+        let HostState { node_id, deployment_id, transport, replicas, closed_reports, disk_space, runtime } = &*self.0;
+        let (id, directory, known_committed) = (config.id, config.directory.clone(), config.known_committed);
+        remove_closed_replicas(replicas, closed_reports);
+        let is_open = replicas.lock().contains_key(&id);
         let replica = if is_open {
             Err(io::Error::other("the group is already open"))
         } else {
             Replica::open(config, *node_id, deployment_id, transport.clone(), disk_space.clone())
+                .inspect_err(|_| closed_reports.lock().record_failed_opening(id, known_committed))
         };
         let replica = Arc::new(replica.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot open {id} in {}: {error}", directory.display()))
         })?);
+        closed_reports.lock().record_opening(id);
         replicas.lock().insert(id, replica.clone());
-        let (supervised, replicas) = (replica.clone(), replicas.clone());
+        let (supervised, replicas, closed_reports) = (replica.clone(), replicas.clone(), closed_reports.clone());
         runtime.spawn(async move {
             supervise_replica(supervised).await;
-            replicas.lock().retain(|_, replica| !replica.is_closed.initialized());
+            remove_closed_replicas(&replicas, &closed_reports);
         });
         Ok(Group::new(self.clone(), replica))
     }
@@ -175,6 +174,13 @@ impl RaftHost {
     /// Returns the runtime on which all connections between replicas are created.
     pub(crate) fn get_runtime(&self) -> &Handle {
         &self.0.runtime
+    }
+}
+
+/// Replaces each replica that has released its directory with its last report.
+fn remove_closed_replicas(replicas: &Replicas, closed_reports: &SharedClosedReports) {
+    for (group, replica) in replicas.lock().extract_if(|_, replica| replica.is_closed.initialized()) {
+        closed_reports.lock().record_closing(group, replica.build_report());
     }
 }
 
@@ -219,7 +225,7 @@ async fn adapt_clock(node_id: NodeId, transport: Arc<Transport>, replicas: Repli
 
 async fn dispatch_request(
     replicas: Replicas,
-    failed_groups: FailedGroups,
+    closed_reports: SharedClosedReports,
     transport: &Transport,
     envelope: Envelope,
 ) -> Result<Response, String> {
@@ -228,10 +234,10 @@ async fn dispatch_request(
     let replica = replica.filter(|replica| !replica.is_closing.initialized());
     if replica.is_none()
         && matches!(request, Request::Announce | Request::GetReport)
-        && failed_groups.lock().contains(&group)
+        && let Some(report) = closed_reports.lock().find_report(group)
     {
         let incarnations = transport.incarnations.watch_current().borrow().clone();
-        return Ok(Response::Report(Report { incarnations, ..Report::default() }));
+        return Ok(Response::Report(Report { incarnations, ..report }));
     }
     let replica = replica.ok_or_else(|| format!("it has no open replica of {group}"))?;
     replica.handle_request(sender, request).await.map_err(|error| format!("{error:#}"))

@@ -14,6 +14,7 @@
 
 mod budget;
 mod clock;
+mod closed_reports;
 mod compaction;
 mod config;
 pub mod disk;

@@ -22,6 +22,8 @@
 //! An [`Exclusion`] stands in for the report of a dead voter. Its position replaces that voter's last one, because no
 //! later entry has been acknowledged, and its term exceeds that voter's. The voter may be only cut off, so every
 //! reporter must already refuse its process.
+//!
+//! A replica that an error keeps closed answers with its last report; see [`crate::closed_reports`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,6 +41,8 @@ pub struct Report {
     /// The latest membership at or before `last`.
     pub membership: Membership,
     pub incarnations: Incarnations,
+    /// If the replica could not read its files, the last entry that they are known to have needed.
+    pub unreadable_through: Option<LogPosition>,
 }
 
 /// The reports by node, the local one included.
@@ -191,7 +195,7 @@ mod tests {
             let reports = OLD.iter().zip(numbers_of_node_2).map(|(&node, number)| {
                 let incarnations = [(NodeId(2), tidemark_repr::Incarnation { number, nonce: 0 })].into();
                 let last = Some(LogPosition::default());
-                (NodeId(node), Report { term: None, last, membership: membership.clone(), incarnations })
+                (NodeId(node), Report { last, membership: membership.clone(), incarnations, ..Report::default() })
             });
             decide_rejoin(NodeId(1), &Members::default(), &reports.collect())
         };

@@ -201,7 +201,7 @@ impl Replica {
         let membership = self.find_membership(u64::MAX).unwrap_or_default().1;
         // Corruption can remove the vote and leave the snapshot.
         let term = vote.map(|vote| vote.term).max(last.map(crate::Term::from_position));
-        Report { term, last, membership, incarnations }
+        Report { term, last, membership, incarnations, unreadable_through: None }
     }
 
     /// Returns the last entry that is known from outside the group to be committed.

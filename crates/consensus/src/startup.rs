@@ -110,10 +110,15 @@ async fn wait_for_replica(replica: &Replica, peer: NodeId) {
     }
 }
 
+/// Returns the last entry that `replica` or a reporter with unreadable files knows to be committed.
+fn get_required_position(replica: &Replica, reports: &Reports) -> Option<LogPosition> {
+    reports.values().filter_map(|report| report.unreadable_through).max().max(replica.get_known_committed())
+}
+
 /// Returns the error of a group in whose `reports` an entry is missing that is known to be committed.
 fn describe_lost_entries(replica: &Replica, reports: &Reports) -> Option<String> {
     let last = get_floor(reports);
-    let committed = replica.get_known_committed().filter(|committed| last < Some(*committed))?;
+    let committed = get_required_position(replica, reports).filter(|committed| last < Some(*committed))?;
     Some(format!(
         "{} is behind its cuts: they cover {} entries, and the most recent replica has {}; start one of its \
          workers on a current data directory, or restore a backup into a new deployment",
@@ -240,7 +245,7 @@ pub async fn refresh_floor(replica: &Replica) -> anyhow::Result<()> {
 
 fn lower_floor(replica: &Replica, reports: &Reports) {
     let mut floor = replica.floor.lock();
-    *floor = get_floor(reports).min(*floor).max(replica.get_known_committed());
+    *floor = get_floor(reports).min(*floor).max(get_required_position(replica, reports));
 }
 
 /// Announces this process to the voters that its rejoin did not wait for, as a new member or by an override.

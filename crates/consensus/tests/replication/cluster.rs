@@ -97,6 +97,12 @@ impl Cluster {
                 routes.addresses.get(&peer).filter(|_| is_open).cloned()
             }),
         })?;
+        self.hosts.insert(node, host);
+        self.open_replica(node).await
+    }
+
+    /// Opens the replica of a running node.
+    pub async fn open_replica(&mut self, node: u32) -> Result<Group> {
         let config = GroupConfig {
             id: GroupId::Coordinator,
             directory: self.get_directory(node),
@@ -107,10 +113,17 @@ impl Cluster {
             known_committed: self.known_committed,
             options: self.options.clone(),
         };
-        let group = host.open_group(config).await?;
+        let group = self.hosts[&node].open_group(config).await?;
         self.groups.insert(node, group.clone());
-        self.hosts.insert(node, host);
         Ok(group)
+    }
+
+    /// Closes the replica of `node` as an error would. Its host keeps running.
+    pub async fn fail_replica(&mut self, node: u32) {
+        self.hosts[&node].set_group_failed(GroupId::Coordinator, true);
+        if let Some(group) = self.groups.remove(&node) {
+            group.close().await;
+        }
     }
 
     /// Leaves the process of `node` running without any link, and frees the node's address and directory.

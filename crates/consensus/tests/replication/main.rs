@@ -1,6 +1,7 @@
 //! Tests of groups over real sockets and directories.
 
 mod blocked_syncs;
+mod closed_replicas;
 mod cluster;
 mod disks;
 mod duplicates;
