@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Generates docs/known-issues.md from tests/known_issues/issues.toml, or journal/README.md from the journal's titles."""
+"""Generates the README's last section from tests/known_issues/issues.toml, or journal/README.md from the titles."""
 
 import argparse
 import re
@@ -17,12 +17,13 @@ HEADINGS_BY_KIND = {
     "error": "Statements and commands that fail needlessly",
     "cost": "Needless time or memory",
 }
-KNOWN_ISSUES_INTRODUCTION = """# Known issues
+KNOWN_ISSUES_HEADING = "## Known issues"
+KNOWN_ISSUES_INTRODUCTION = f"""{KNOWN_ISSUES_HEADING}
 
 <!-- Generated from tests/known_issues/issues.toml by `python3 docs/generate.py`. -->
 
 These are the open bugs. Each id links to what is known about the bug. Where a bug has a script, CI runs it and
-checks that a failure has that bug's reason. The [SQL reference](reference/sql.md#differences-from-postgresql) lists
+checks that a failure has that bug's reason. The [SQL reference](docs/reference/sql.md#differences-from-postgresql) lists
 the intended differences from PostgreSQL."""
 JOURNAL_INTRODUCTION = """# Journal
 
@@ -30,32 +31,33 @@ JOURNAL_INTRODUCTION = """# Journal
 
 The journal says why the code is as it is. A [decision](#decisions) has the problem, the options with their figures,
 and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry describes the code of its time: the
-[manual](../docs/README.md) describes today's, and the [known issues](../docs/known-issues.md) list the open bugs."""
+[manual](../docs/README.md) describes today's, and the [known issues](../README.md#known-issues) list the open bugs."""
 
 
 def format_issue_row(issue: dict[str, str]) -> str:
     """Returns the table row of one `[[issue]]` block."""
     label = issue["id"]
     if entry_paths := sorted(JOURNAL_DIRECTORY.glob(f"bugs/{label}-*.md")):
-        label = f"[{label}](../journal/bugs/{entry_paths[0].name})"
+        label = f"[{label}](journal/bugs/{entry_paths[0].name})"
     if "script" in issue:
-        label += f" ([script](../tests/known_issues/{issue['script']}))"
+        label += f" ([script](tests/known_issues/{issue['script']}))"
     cells = [" ".join(text.split()).replace("|", r"\|") for text in (label, issue["description"], issue["workaround"])]
     return f"| {' | '.join(cells)} |"
 
 
 def render_known_issues() -> list[str]:
-    """Returns the lines of the known-issues page, with one table for each kind that has an issue."""
+    """Returns the lines of the README, whose last section has one table for each kind that has an issue."""
     issues = tomllib.loads((ROOT_DIRECTORY / "tests/known_issues/issues.toml").read_text("utf-8")).get("issue", [])
     for issue in issues:
         if missing_keys := {"id", "kind", "description", "workaround"} - issue.keys():
             sys.exit(f"issues.toml: issue {issue.get('id')} lacks the keys {sorted(missing_keys)}")
         if issue["kind"] not in HEADINGS_BY_KIND:
             sys.exit(f"issues.toml: {issue['id']} has kind {issue['kind']!r}, expected one of {list(HEADINGS_BY_KIND)}")
-    lines = [KNOWN_ISSUES_INTRODUCTION]
+    earlier_sections = (ROOT_DIRECTORY / "README.md").read_text("utf-8").partition(f"\n{KNOWN_ISSUES_HEADING}\n")[0]
+    lines = [earlier_sections, KNOWN_ISSUES_INTRODUCTION]
     for kind, heading in HEADINGS_BY_KIND.items():
         if rows := [format_issue_row(issue) for issue in issues if issue["kind"] == kind]:
-            lines += ["", f"## {heading}", "", "| Id | What happens | How to avoid it |", "|---|---|---|", *rows]
+            lines += ["", f"### {heading}", "", "| Id | What happens | How to avoid it |", "|---|---|---|", *rows]
     return lines
 
 
@@ -83,7 +85,7 @@ def render_journal_index() -> list[str]:
 
 
 PAGES = {
-    "known-issues": ("docs/known-issues.md", render_known_issues),
+    "known-issues": ("README.md", render_known_issues),
     "journal": ("journal/README.md", render_journal_index),
 }
 
