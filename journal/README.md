@@ -4,7 +4,7 @@
 
 The journal says why the code is as it is. A [decision](#decisions) has the problem, the options with their figures,
 and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry describes the code of its time: the
-[manual](../docs/README.md) describes today's, and the [known issues](../docs/known-issues.md) list the open bugs.
+[manual](../docs/README.md) describes today's, and the [known issues](../README.md#known-issues) list the open bugs.
 
 ## Decisions
 
@@ -130,6 +130,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Mistakes that leave little or no evidence](decisions/undecidable-mistakes.md)
 - [Unknown outcomes: deadlines exist only on the timeline](decisions/unknown-outcomes.md)
 - [Unprepared reads](decisions/unprepared-reads.md)
+- [The features that were built after 86331099](decisions/unreleased-features.md)
 - [Stored materialized views after an upgrade, and positions that a history does not contain](decisions/upgrade-of-stored-views.md)
 - [Rows, numbers and accumulators](decisions/values-and-expressions.md)
 - [A catalog with versions](decisions/versioned-catalog.md)
@@ -293,6 +294,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C290: link-time optimization treats the allocator's tag as out of bounds](bugs/C290-allocator-tag-is-out-of-bounds.md)
 - [C291: a view that enlarges its rows never hydrates on a slow link](bugs/C291-large-snapshot-chunk-never-arrives.md)
 - [C292: a frontend misses the report of lost cuts](bugs/C292-frontend-misses-the-report-of-lost-cuts.md)
+- [C655: a resume token from before a rename is refused under every name](bugs/C655-token-across-a-rename.md)
+- [C658: a subscriber does not follow a swap to an equal plain view](bugs/C658-swap-to-an-equal-view.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -333,6 +336,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D42: a damaged spill file leaves a gap in a view's retained history](bugs/D42-damaged-spill-loses-retained-history.md)
 - [D50: full followers stop all tables while a retained view is down](bugs/D50-full-followers-stop-all-tables.md)
 - [D51: the errors of a partitioned view become gaps](bugs/D51-stage-errors-become-gaps.md)
+- [D601: a closed replica reports an empty log](bugs/D601-closed-replica-reports-an-empty-log.md)
 - [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
 - [K2: damage to the last fsynced batch passes for a torn tail](bugs/K2-damaged-last-batch.md)
 - [K3: a forced rejoin of a coordinator on a rolled-back disk loses cuts](bugs/K3-forced-rejoin-on-an-old-disk.md)
@@ -448,6 +452,13 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W98: each reference to a correlated WITH query evaluates its nested volatile WITH query again](bugs/W98-nested-with-query-repeats-volatile-call.md)
 - [W99: a slow clock that is corrected during an outage moves the timeline ahead](bugs/W99-corrected-clock-moves-timeline-ahead.md)
 - [W120: the check of an unknown outcome reports a missing table, which then appears](bugs/W120-check-of-unknown-ddl-fails-early.md)
+- [W601: after a rename, a subscription ignores all later DDL on its relation](bugs/W601-renamed-subscription-misses-ddl.md)
+- [W628: a resume omits changes if a view was replaced twice while its query failed](bugs/W628-resume-across-failing-definitions.md)
+- [W629: `ENVELOPE UPSERT` misreports keys when a replacement makes the key unique](bugs/W629-upsert-after-a-gained-key.md)
+- [W630: a subscriber of a constant view never receives its replacement](bugs/W630-constant-view-misses-replacement.md)
+- [W631: the subscriber of a join silently gets another table's column](bugs/W631-added-column-replaces-namesake.md)
+- [W632: a whole-row subscriber keeps its old rows after `RENAME COLUMN`](bugs/W632-whole-row-passes-a-column-rename.md)
+- [W633: the first progress row of a resume precedes the position](bugs/W633-first-progress-row-of-a-resume.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
@@ -465,6 +476,9 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [X20: a comparison of two hidden values shows in the duration](bugs/X20-comparison-of-two-hidden-values.md)
 - [X21: nodes and commands dial the ports of any local user](bugs/X21-dialer-trusts-any-listener.md)
 - [X40: a replaced definition is readable through another view](bugs/X40-replaced-view-readable-through-another-view.md)
+- [X602: `SUBSCRIBE ... AS OF` replays definitions that the role may not read](bugs/X602-subscription-replays-forbidden-definition.md)
+- [X603: a subscriber that is behind a swap misses a `REVOKE`](bugs/X603-revocation-behind-a-swap.md)
+- [X609: the errors of a former definition quote hidden values](bugs/X609-errors-of-former-definitions.md)
 - [The available memory of a cgroup is overestimated](bugs/cgroup-memory-is-overestimated.md)
 - [An unreadable log entry gives a result that openraft forbids](bugs/empty-read-violates-raft-contract.md)
 - [A file size limit ends the node](bugs/file-size-limit-ends-node.md)

@@ -19,6 +19,7 @@ mod default_grants;
 mod dependencies;
 mod environment;
 mod format;
+mod former_names;
 mod graph;
 mod guards;
 mod history;

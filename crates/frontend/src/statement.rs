@@ -55,6 +55,11 @@ impl Parsed {
         Arc::new(Self { statement, variants: Mutex::default(), account })
     }
 
+    /// See [`Statement::has_resume_token`].
+    pub fn has_resume_token(&self) -> bool {
+        self.statement.has_resume_token()
+    }
+
     /// Returns the SQL of the statement.
     pub fn get_text(&self) -> &str {
         self.statement.get_text()

@@ -47,6 +47,11 @@ pub struct Statement {
 }
 
 impl Statement {
+    /// Returns whether the statement is, or wraps, a `SUBSCRIBE` with `RESUME AFTER`.
+    pub fn has_resume_token(&self) -> bool {
+        matches!(self.kind.get_row_source(), ast::StatementKind::Subscribe(subscribe) if subscribe.resume_after.is_some())
+    }
+
     /// Returns the text of the statement.
     pub fn get_text(&self) -> &str {
         &self.text

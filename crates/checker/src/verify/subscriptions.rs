@@ -57,18 +57,18 @@ pub fn check_subscription(subscription: &Subscription, model: &Model) -> Result<
 
 fn check_events(subscription: &Subscription, model: &Model) -> Result<(), String> {
     let Some((first, events)) = subscription.events.split_first() else { return Ok(()) };
-    let (query, start) = (subscription.query, first.timestamp);
-    if first.change.is_some() || subscription.resumed_at.is_some_and(|progress| start != progress - 1) {
-        return Err(format!("the first row is {first:?}, expected a progress row at the start time"));
+    if first.change.is_some() || subscription.resumed_at.is_some_and(|progress| first.timestamp != progress) {
+        return Err(format!("the first row is {first:?}, expected a progress row at the start time or the position"));
     }
+    let (query, start) = (subscription.query, subscription.resumed_at.map_or(first.timestamp, |progress| progress - 1));
     let mut replay = Replay { model, query, rows: Vec::new(), balance: BTreeMap::new() };
     if subscription.resumed_at.is_none() {
         replay.expect_changes(start);
-    } else if let Some(event) = events.first() {
+    } else {
         let rows = model.get_state(start).evaluate_query(&query);
-        replay.rows = rows.map_err(|_| format!("the query fails at the start time {start}, but delivers {event:?}"))?;
+        replay.rows = rows.map_err(|_| format!("the query fails at the start time {start}, but delivers {first:?}"))?;
     }
-    let (mut progress, mut latest) = (start, start);
+    let (mut progress, mut latest) = (first.timestamp, first.timestamp);
     for &Event { timestamp, change, .. } in events {
         if timestamp < latest {
             return Err(format!("a row at {timestamp} follows one at {latest}"));

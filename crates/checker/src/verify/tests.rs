@@ -168,17 +168,18 @@ fn lost_updates_write_skew_and_phantoms_are_rejected_within_and_across_timestamp
 #[test]
 fn subscriptions_must_deliver_each_change_once_and_in_order() {
     type Case = (bool, Option<Timestamp>, &'static [(Timestamp, i64)]);
-    let cases: [Case; 10] = [
+    let cases: [Case; 11] = [
         (true, None, &[(5, 0), (10, 0), (10, 1), (11, 0)]),
         (true, None, &[(12, 0), (12, 1), (13, 0)]),
-        (true, Some(10), &[(9, 0), (10, 1), (11, 0)]),
+        (true, Some(10), &[(10, 0), (10, 1), (11, 0)]),
         (false, None, &[(12, 0), (13, 0)]),
         (false, None, &[(5, 0), (10, 1), (10, 1), (11, 0)]),
         (false, None, &[(5, 0), (8, 1), (11, 0)]),
         (false, None, &[(5, 0), (10, 1), (11, 0), (9, 0)]),
-        (false, Some(10), &[(9, 0), (11, 0)]),
+        (false, Some(10), &[(9, 0), (10, 1), (11, 0)]),
+        (false, Some(10), &[(11, 0)]),
         (false, Some(10), &[(10, 0), (11, 0)]),
-        (false, Some(11), &[(10, 0), (10, 1), (11, 0)]),
+        (false, Some(11), &[(11, 0), (10, 1), (12, 0)]),
     ];
     for (is_correct, resumed_at, events) in cases {
         let expected: &[Promise] = if is_correct { &[] } else { &[Promise::ExactlyOnce] };
@@ -264,14 +265,15 @@ fn add_fallible_subscription(history: &mut History, resumed_at: Option<Timestamp
 #[test]
 fn a_subscription_must_deliver_the_net_change_of_a_failed_interval_at_its_end() {
     type Case = (bool, Option<Timestamp>, &'static [(Timestamp, i64)]);
-    let cases: [Case; 8] = [
-        (true, Some(13), &[(12, 0), (14, 0), (18, -1), (18, 1), (19, 0)]),
-        (true, Some(15), &[(14, 0)]),
-        (false, Some(13), &[(12, 0), (19, 0)]),
-        (false, Some(13), &[(12, 0), (16, -1), (16, 1), (19, 0)]),
-        (false, Some(13), &[(12, 0), (15, 0)]),
-        (false, Some(13), &[(12, 0), (18, 0), (18, -1), (18, 1), (19, 0)]),
-        (false, Some(17), &[(16, 0), (19, 0)]),
+    let cases: [Case; 9] = [
+        (true, Some(13), &[(13, 0), (14, 0), (18, -1), (18, 1), (19, 0)]),
+        (true, Some(14), &[(14, 0)]),
+        (false, Some(15), &[(15, 0)]),
+        (false, Some(13), &[(13, 0), (19, 0)]),
+        (false, Some(13), &[(13, 0), (16, -1), (16, 1), (19, 0)]),
+        (false, Some(13), &[(13, 0), (15, 0)]),
+        (false, Some(13), &[(13, 0), (18, 0), (18, -1), (18, 1), (19, 0)]),
+        (false, Some(17), &[(17, 0), (19, 0)]),
         (false, None, &[(16, 0), (16, 1), (17, 0)]),
     ];
     for (is_correct, resumed_at, events) in cases {
@@ -339,7 +341,7 @@ fn a_commit_must_not_follow_a_change_of_a_temporal_filter_that_it_read() {
 fn a_resume_counts_as_past_an_error_only_if_it_spans_a_failed_read() {
     for (resumed_at, progress, expected_count) in [(13, 19, 1), (13, 14, 0), (19, 25, 0)] {
         let mut history = History::default();
-        add_fallible_subscription(&mut history, Some(resumed_at), &[(resumed_at - 1, 0), (progress, 0)]);
+        add_fallible_subscription(&mut history, Some(resumed_at), &[(resumed_at, 0), (progress, 0)]);
         let results = vec![(Query::for_relation(Relation::Quotients), Err(DivisionByZero))];
         history.snapshots.push(Snapshot::new(build_span(1, 15), ReadMode::Strict, 15, results));
         assert!(count_features(&history).contains(&("resumes past an error", expected_count)), "{resumed_at}");

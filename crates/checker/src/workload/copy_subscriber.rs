@@ -137,10 +137,10 @@ impl Session {
         let get_progress =
             |event: Option<&Event>| event.filter(|event| event.change.is_none()).map(|row| row.timestamp);
         let bounds = [events.first(), events.last()].map(get_progress);
-        if result.is_ok() && bounds != [Some(member.as_of), Some(up_to)] {
+        let resumed_at = (!member.with_snapshot).then_some(member.as_of + 1);
+        if result.is_ok() && bounds != [resumed_at.or(Some(member.as_of)), Some(up_to)] {
             self.report_violation(Promise::ExactlyOnce, format!("{sql} starts and ends with progress {bounds:?}"));
         }
-        let resumed_at = (!member.with_snapshot).then_some(member.as_of + 1);
         let has_view_error = result.as_ref().is_err_and(|failure| failure.code == DivisionByZero::CODE);
         let error =
             has_view_error.then(|| SubscriptionError { as_of: Some(member.as_of), live_timestamps: now..=up_to - 1 });

@@ -122,7 +122,9 @@ impl Session {
                     parse_integers::<7>(&values).ok_or_else(|| Failure::from_malformed((statement, &values)))?;
                 let start = subscription.events.first().map_or(timestamp, |first| first.timestamp);
                 if is_progress == 1 && timestamp > start {
-                    let previous_timestamp = subscription.events.last().map_or(0, |last| last.timestamp).max(start + 1);
+                    let first_position = subscription.resumed_at.unwrap_or(start + 1);
+                    let previous_timestamp =
+                        subscription.events.last().map_or(0, |last| last.timestamp).max(first_position);
                     self.resume_point =
                         Some(ResumePoint { progress: timestamp, token, previous_timestamp, received_at });
                     self.record_success();

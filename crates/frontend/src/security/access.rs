@@ -11,7 +11,7 @@ use tidemark_client::ControlClient;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tokio::sync::watch;
 
-use super::redaction::redact_error;
+use super::redaction::{omit_values, redact_error};
 use crate::subscribe::{PlanChange, SubscribedQuery};
 
 /// Follows the catalog on behalf of a role that reads a fixed set of relations.
@@ -22,6 +22,12 @@ pub struct ReadAccess {
     read_set: Arc<CatalogReadSet>,
     /// The catalog in which the statement was bound.
     plan_catalog: Catalog,
+    /// The first time whose rows the client may still lack.
+    position: Timestamp,
+    /// A catalog of the plan that is not later than `position`. Its views have the earliest definitions that are still read.
+    position_catalog: Catalog,
+    /// The time of the last change to the catalog before the statement started.
+    start_timestamp: Timestamp,
     query: Option<SubscribedQuery>,
     /// The next change of the plan. Later catalogs are compared with the plan that follows it.
     plan_change: Option<PlanChange>,
@@ -47,6 +53,9 @@ impl ReadAccess {
             user: user.clone(),
             read_set: read_set.clone(),
             plan_catalog: catalog.without_history(),
+            position: 0,
+            position_catalog: catalog.without_history(),
+            start_timestamp: catalog.get_current().get_change_timestamp(),
             query,
             plan_change: None,
             checked_timestamp: catalog.get_current().get_change_timestamp(),
@@ -65,19 +74,36 @@ impl ReadAccess {
         self.plan_change.as_ref().map_or(Timestamp::MAX, |change| change.timestamp)
     }
 
-    /// Continues with `query`, the statement after `change`.
+    /// Notes that the client has all changes before `position`.
+    pub fn set_position(&mut self, position: Timestamp) {
+        self.position = position;
+    }
+
+    /// Continues with `query`, the statement after `change`. The catalogs since then are checked again for its relations.
     pub fn switch_query(&mut self, query: SubscribedQuery, change: &PlanChange) -> SqlResult<()> {
         (self.read_set, self.plan_catalog) = (query.compiled.read_set.clone(), change.catalog.without_history());
+        if change.projection.is_some() {
+            self.position_catalog = self.plan_catalog.clone();
+        }
         (self.query, self.plan_change) = (Some(query), None);
-        self.find_plan_change(&self.control.get_metadata().catalog, change.timestamp)
+        self.checked_timestamp = self.checked_timestamp.min(self.start_timestamp.max(change.timestamp - 1));
+        self.checked_metadata_version = None;
+        let latest = &self.control.get_metadata().catalog;
+        // A revocation is the cause to report, if there is one.
+        self.find_plan_change(latest, change.timestamp).or_else(|error| self.check_privileges(latest).and(Err(error)))
     }
 
     /// Looks for the next change of the plan after `timestamp`, unless one is known.
     pub fn find_plan_change(&mut self, latest: &Catalog, timestamp: Timestamp) -> SqlResult<()> {
-        if let (Some(query), None) = (&mut self.query, &self.plan_change) {
-            self.plan_change = query.validate_plan(latest, timestamp)?;
-        }
+        self.plan_change = self.search_plan_change(latest, timestamp)?;
         Ok(())
+    }
+
+    fn search_plan_change(&mut self, latest: &Catalog, timestamp: Timestamp) -> SqlResult<Option<PlanChange>> {
+        match (&mut self.query, &self.plan_change) {
+            (Some(query), None) => query.validate_plan(latest, timestamp),
+            _ => Ok(self.plan_change.clone()),
+        }
     }
 
     /// Returns the history of the cuts that make times readable.
@@ -85,9 +111,24 @@ impl ReadAccess {
         self.control.watch_lineage()
     }
 
-    /// Returns an `error` of the subscription as its role may see it now.
+    /// Returns an `error` of the subscription as its role may see it now. It can come from any definition since the position.
     pub fn redact_error(&self, error: SqlError) -> SqlError {
-        redact_error(error, &self.control.get_metadata().catalog, &self.user, &self.read_set)
+        let latest = &self.control.get_metadata().catalog;
+        let first = std::iter::once(self.position_catalog.clone());
+        let catalogs =
+            first.chain(latest.list_catalogs_after(self.position.max(self.position_catalog.get_change_timestamp())));
+        let error = redact_error(error, latest, &self.user, &self.read_set);
+        if self.position < latest.get_history_since() && !latest.may_read_all_data(&self.user) {
+            let oldest = latest.rewind_to(latest.get_history_since());
+            let mut views = self.read_set.list_privileges().filter_map(|(id, _)| oldest.get_item(id));
+            if let Some(view) = views.find(|item| item.as_table().is_none() && item.revision.changed_at > self.position)
+            {
+                return omit_values(error, latest, &self.user, view.id);
+            }
+        }
+        catalogs.fold(error, |error, catalog| {
+            redact_error(error, &catalog.with_privileges_of(latest), &self.user, &self.read_set)
+        })
     }
 
     /// Waits until `timestamp` is published, and returns a published time through which the role may
@@ -130,10 +171,23 @@ impl ReadAccess {
     }
 
     fn check_access(&mut self, Metadata { catalog, version, .. }: &Metadata) -> SqlResult<()> {
+        let plan_change = self.search_plan_change(catalog, self.checked_timestamp);
+        let plan_end = plan_change.iter().flatten().next().map_or(Timestamp::MAX, |change| change.timestamp);
+        let position = self.position.min(plan_end - 1).min(self.checked_timestamp.max(self.start_timestamp));
+        if position > self.position_catalog.get_change_timestamp() && position >= catalog.get_history_since() {
+            self.position_catalog = catalog.rewind_to(position).without_history();
+        }
+        let check_catalog = |later: Catalog| match self.check_privileges(&later) {
+            // The next plan does not need what a swap has replaced.
+            Err(error) if error.state == SqlState::UNDEFINED_TABLE && later.get_change_timestamp() >= plan_end => {
+                Ok(())
+            }
+            result => result,
+        };
         let mut catalogs = catalog.list_catalogs_after(self.checked_timestamp);
-        catalogs.next().map_or(Ok(()), |latest| self.check_privileges(&latest))?;
+        catalogs.next().map_or(Ok(()), check_catalog)?;
         let has_skipped_versions = self.checked_metadata_version != Some(version - 1);
-        if catalogs.any(|earlier| self.check_privileges(&earlier).is_err())
+        if catalogs.any(|earlier| check_catalog(earlier).is_err())
             || (has_skipped_versions
                 && self.user.can_lose_privileges()
                 && catalog.has_evicted_revocation(self.checked_timestamp))
@@ -142,13 +196,15 @@ impl ReadAccess {
                 "privileges that the subscription can depend on were revoked and granted since its last fetch";
             return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint("Resume the subscription."));
         }
-        self.find_plan_change(catalog, self.checked_timestamp)
+        self.plan_change = plan_change?;
+        Ok(())
     }
 
     /// Fails unless the role may run the subscription's plan with its privileges in the `later` catalog.
     fn check_privileges(&self, later: &Catalog) -> SqlResult<()> {
         let (catalog, user) = (self.plan_catalog.clone().with_privileges_of(later), &self.user.name);
-        catalog.check_required_privileges(&self.user, self.read_set.list_privileges())?;
+        let position_catalog = self.position_catalog.clone().with_privileges_of(later);
+        position_catalog.check_required_privileges(&self.user, self.read_set.list_privileges())?;
         // A replaced view can read other relations.
         later.check_required_privileges(&self.user, self.read_set.list_privileges())?;
         for (id, _) in self.read_set.list_privileges() {

@@ -5,7 +5,7 @@
 //! depends only on the statement: if it reads a view that hides data from the role, the role learns the SQLSTATE.
 
 use tidemark_catalog::{Catalog, CatalogReadSet, Privilege, RoleIdentity};
-use tidemark_repr::{SqlError, SqlState};
+use tidemark_repr::{CollectionId, SqlError, SqlState};
 
 /// Returns the `error` of executing a statement with `read_set`, as `user` may see it.
 pub fn redact_error(error: SqlError, catalog: &Catalog, user: &RoleIdentity, read_set: &CatalogReadSet) -> SqlError {
@@ -26,10 +26,17 @@ pub fn redact_error(error: SqlError, catalog: &Catalog, user: &RoleIdentity, rea
     };
     // An update evaluates the table's constraints on the stored values of the columns that it keeps.
     let reads_rows = |privilege| matches!(privilege, Privilege::Select | Privilege::Update);
-    let Some((id, _)) = read_set.list_privileges().find(|(id, privilege)| reads_rows(*privilege) && hides_data(*id))
-    else {
+    match read_set.list_privileges().find(|(id, privilege)| reads_rows(*privilege) && hides_data(*id)) {
+        Some((id, _)) => omit_values(error, catalog, user, id),
+        None => error,
+    }
+}
+
+/// Returns `error` without the values that it can quote from the tables below the relation `id`.
+pub fn omit_values(error: SqlError, catalog: &Catalog, user: &RoleIdentity, id: CollectionId) -> SqlError {
+    if !can_quote_inputs(error.state) {
         return error;
-    };
+    }
     let name = crate::introspection::format_collection_name(catalog, id);
     SqlError::new(error.state, describe_state(error.state))
         .with_detail(format!("Values are omitted, because role \"{}\" may not read the tables of {name}.", user.name))

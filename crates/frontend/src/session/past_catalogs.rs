@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use tidemark_catalog::{Catalog, CatalogReadSet, build_unreadable_error};
-use tidemark_repr::{Row, SqlError, SqlResult, SqlState, Timestamp};
+use tidemark_repr::{Row, ScalarType, SqlError, SqlResult, SqlState, Timestamp};
 
 use super::Session;
 use super::prepare::Prepared;
@@ -24,6 +24,29 @@ impl Session {
         let timestamp = self.evaluate_timestamp(Some(&as_of), &Row::EMPTY, "AS OF").await?;
         let current = self.ask_oracle().await?.catalog;
         Ok(timestamp.and_then(|timestamp| self.frontend.rewound_catalogs.rewind_catalog(&current, timestamp)))
+    }
+
+    /// Returns the plan of `parsed` in the latest catalog in which it is valid. Its resume token may be a parameter, so the
+    /// catalog in which it runs is not known yet.
+    pub(super) async fn compile_former_subscription(
+        &mut self,
+        parsed: &Arc<Parsed>,
+        parameter_hints: &[Option<ScalarType>],
+    ) -> SqlResult<Option<Arc<Compiled>>> {
+        let current = self.ask_oracle().await?.catalog;
+        self.run_computation(|session| {
+            let (context, mut failed_reads) = (&session.settings.bind_context, None::<CatalogReadSet>);
+            let first_time = current.get_history_since().saturating_sub(1);
+            current.list_catalogs_after(first_time).find_map(|catalog| {
+                let catalog = Arc::new(catalog.with_privileges_of(&current));
+                if failed_reads.as_ref().is_some_and(|read_set| read_set.is_unchanged(&catalog)) {
+                    return None;
+                }
+                failed_reads = Some(parsed.collect_read_set(&catalog, context, parameter_hints));
+                parsed.compile(&catalog, context, parameter_hints).ok()
+            })
+        })
+        .await
     }
 
     /// Returns the catalog in which `prepared` runs `AS OF timestamp`. A subscription must keep its rows until `up_to`.

@@ -254,6 +254,9 @@ impl Session {
             let compile = |session: &Self| parsed.compile(&earlier, &session.settings.bind_context, parameter_hints);
             result = self.run_computation(|session| compile(session)).await?.or(result);
         }
+        if result.is_err() && parsed.has_resume_token() {
+            result = Box::pin(self.compile_former_subscription(parsed, parameter_hints)).await?.map_or(result, Ok);
+        }
         Ok(Prepared::new(Some(parsed.clone()), result?))
     }
 

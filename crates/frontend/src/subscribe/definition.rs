@@ -6,8 +6,9 @@
 //! # Invariant
 //!
 //! A subscription, running or resumed, passes a time only with the rows that its statement has in the catalog of that time,
-//! apart from added result columns, or if it is invalid there. No resume starts at a time when it is invalid. So at each
-//! position from which a resume is accepted, the subscriber has the rows of the resume's plan.
+//! apart from added result columns, and only if its role may read them `AS OF` that time. If renames have made the statement
+//! invalid, it counts with the new names. If it is invalid for another reason, no resume starts there, and the plan must still
+//! be right for its inputs. So at each position from which a resume is accepted, the subscriber has the rows of the resume's plan.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use tidemark_catalog::{Catalog, CatalogReadSet, Item};
 use tidemark_expr::RelationExpr;
 use tidemark_repr::{CollectionId, Column, Row, ScalarType, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_sql::optimizer::optimize;
-use tidemark_sql::{BindContext, Plan};
+use tidemark_sql::{BindContext, BoundStatement, Plan};
 
 use super::column_analysis::{ColumnAnalysis, MARKER};
 use crate::statement::{Action, Compiled, Parsed, is_transient_error};
@@ -27,16 +28,29 @@ pub struct PlanChange {
     pub timestamp: Timestamp,
     /// The catalog of the new dataflow.
     pub catalog: Arc<Catalog>,
-    /// Whether the statement is bound again. Otherwise the streams only have to remove added columns.
-    pub has_new_plan: bool,
+    /// If the statement is bound again, the index in its relation of each column that the client receives. Otherwise the
+    /// streams only have to remove added columns.
+    pub projection: Option<Arc<[usize]>>,
+    /// Whether the new dataflow can have other rows than the old one.
+    pub has_other_rows: bool,
 }
 
 /// What one version of the catalog means for a subscription.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone)]
 enum Verdict {
     Continue,
-    ChangePlan,
+    ChangePlan(PlanChange),
     End,
+    /// The role may not read that version.
+    Deny(SqlError),
+}
+
+/// A plan without its barriers and indexes, which change no row. It serves only for comparisons.
+#[derive(PartialEq)]
+struct ComparablePlan {
+    relation: RelationExpr,
+    /// The columns of `relation`.
+    columns: Vec<Column>,
 }
 
 /// The statement of a running subscription.
@@ -45,8 +59,8 @@ pub struct SubscribedQuery {
     parsed: Arc<Parsed>,
     context: Arc<BindContext>,
     pub compiled: Arc<Compiled>,
-    /// The columns that the client receives. Those of `compiled` start with them.
-    columns: Arc<[Column]>,
+    /// The indexes in the relation of `compiled` of the columns that the client receives.
+    pub projection: Arc<[usize]>,
     /// The catalog of `compiled`.
     catalog: Catalog,
     /// The read set of the statement in the last catalog that had to be compared, and gave the same rows.
@@ -67,7 +81,7 @@ impl SubscribedQuery {
             parsed: parsed.clone(),
             context: context.clone(),
             compiled: compiled.clone(),
-            columns: compiled.get_row_source().columns.clone().unwrap_or_default(),
+            projection: (0..get_relation(compiled).map_or(0, RelationExpr::get_arity)).collect(),
             catalog: catalog.without_history(),
             validated_read_set: compiled.read_set.clone(),
             up_to: up_to.unwrap_or(Timestamp::MAX),
@@ -76,12 +90,12 @@ impl SubscribedQuery {
 
     /// Returns this statement as it runs after `change`.
     pub fn apply_change(&self, change: &PlanChange) -> SqlResult<Self> {
-        let compiled = match change.has_new_plan {
-            true => self.parsed.compile(&change.catalog, &self.context, &self.list_parameter_hints())?,
-            false => self.compiled.clone(),
+        let compiled = match change.projection {
+            Some(_) => self.parsed.compile(&change.catalog, &self.context, &self.list_parameter_hints())?,
+            None => self.compiled.clone(),
         };
         let query = Self::new(&self.parsed, &self.context, &compiled, &change.catalog, Some(self.up_to));
-        Ok(Self { columns: self.columns.clone(), ..query })
+        Ok(Self { projection: change.projection.as_ref().unwrap_or(&self.projection).clone(), ..query })
     }
 
     /// Returns the first change of the plan in the versions of `latest` that took effect after `timestamp`. Fails with 72000
@@ -98,32 +112,42 @@ impl SubscribedQuery {
         let recorded = latest
             .list_catalogs_after(timestamp)
             .map(|catalog| (catalog.get_change_timestamp(), catalog.with_privileges_of(latest)));
-        let mut first_change: Option<(PlanChange, CatalogReadSet, Verdict)> = None;
+        // The earliest version that the plan does not pass, with the statement's read set if it is valid there.
+        let mut first_change: Option<(Timestamp, Option<Arc<CatalogReadSet>>, Verdict)> = None;
         for (changed_at, catalog) in
             recorded.chain(evicted_times.map(|added_at| (added_at, latest.rewind_to(added_at))))
         {
             if changed_at >= self.up_to || self.validated_read_set.is_unchanged_for_streams(&catalog) {
                 continue;
             }
-            let change = PlanChange { timestamp: changed_at, catalog: Arc::new(catalog), has_new_plan: true };
-            if let Some((first, ..)) =
-                first_change.as_mut().filter(|(_, read_set, _)| read_set.is_unchanged_for_streams(&change.catalog))
+            let catalog = Arc::new(catalog);
+            if let Some((first_time, Some(read_set), verdict)) = &mut first_change
+                && read_set.is_unchanged_for_streams(&catalog)
             {
-                *first = change;
+                *first_time = changed_at;
+                if let Verdict::ChangePlan(change) = verdict {
+                    change.catalog = catalog;
+                }
                 continue;
             }
-            let read_set = self.parsed.collect_read_set(&change.catalog, &self.context, &self.list_parameter_hints());
-            match self.judge_catalog(&change.catalog)? {
-                Verdict::Continue => self.validated_read_set = Arc::new(read_set),
-                verdict => first_change = Some((change, read_set, verdict)),
+            // The read set of an invalid statement ends at its error, so it says nothing about other versions.
+            let read_set = self.bind_statement(&catalog)?.map(|bound| bound.read_set);
+            let verdict = if read_set.is_some() {
+                self.judge_catalog(&catalog)?
+            } else {
+                self.judge_invalidating_catalog(&catalog)?
+            };
+            match verdict {
+                Verdict::Continue => self.validated_read_set = read_set.unwrap_or(self.validated_read_set.clone()),
+                verdict => first_change = Some((changed_at, read_set, verdict)),
             }
         }
         let widening = self.find_view_widening(latest);
-        match first_change
-            .filter(|(change, ..)| widening.as_ref().is_none_or(|other| change.timestamp <= other.timestamp))
-        {
-            Some((change, _, Verdict::End)) => Err(build_change_error(change.timestamp)),
-            change => Ok(change.map(|(change, ..)| change).or(widening)),
+        match first_change.filter(|(time, ..)| widening.as_ref().is_none_or(|other| *time <= other.timestamp)) {
+            Some((timestamp, _, Verdict::ChangePlan(change))) => Ok(Some(PlanChange { timestamp, ..change })),
+            Some((timestamp, _, Verdict::End)) => Err(build_change_error(timestamp)),
+            Some((timestamp, _, Verdict::Deny(cause))) => Err(build_denial(timestamp, &cause)),
+            Some((_, _, Verdict::Continue)) | None => Ok(widening),
         }
     }
 
@@ -154,8 +178,22 @@ impl SubscribedQuery {
         Some(PlanChange {
             timestamp,
             catalog: Arc::new(self.catalog.clone().with_privileges_of(latest)),
-            has_new_plan: false,
+            projection: None,
+            has_other_rows: false,
         })
+    }
+
+    /// Judges a catalog in which the statement is invalid.
+    fn judge_invalidating_catalog(&self, later: &Catalog) -> SqlResult<Verdict> {
+        let read_set = &self.compiled.read_set;
+        if let Err(cause) = later.check_required_privileges(&self.context.user, read_set.list_privileges()) {
+            return Ok(Verdict::Deny(cause));
+        }
+        if read_set.has_renamed_values(&self.catalog, later) {
+            return Ok(Verdict::End);
+        }
+        let named_ids = read_set.list_privileges().map(|(id, _)| id);
+        self.judge_catalog(&Arc::new(later.with_former_names(&self.catalog, named_ids)))
     }
 
     fn judge_catalog(&self, later: &Arc<Catalog>) -> SqlResult<Verdict> {
@@ -165,35 +203,45 @@ impl SubscribedQuery {
         if redefined.is_empty() && replacing.is_none_or(|item| item.renamed_at <= self.catalog.get_change_timestamp()) {
             return self.has_same_rows(later).map(continue_if);
         }
-        let (Some((mut old, old_columns)), Some((new, new_columns))) =
+        let (Some(mut old), Some(new)) =
             (self.plan_without_barriers(&self.catalog)?, self.plan_without_barriers(later)?)
         else {
             return Ok(continue_if(
                 replacing.is_none() && redefined.iter().all(|(old, new)| is_plan_independent(old, new)),
             ));
         };
-        let [old_columns, new_columns] = [old_columns, new_columns].map(Option::unwrap_or_default);
-        let mut pairs = old_columns.iter().zip(&new_columns).take(self.columns.len());
-        if pairs.len() < self.columns.len() || pairs.clone().any(|(old, new)| old.scalar_type != new.scalar_type) {
-            return Ok(Verdict::End);
-        }
-        widen_inputs(&mut old, later);
-        let normalize_plan = |plan: RelationExpr, columns: &[Column]| {
-            let (inputs, arity) =
-                (later.extract_items(plan.list_collections()), plan.get_arity() + self.columns.len() - columns.len());
-            optimize(optimize(plan.project((0..arity).collect()), &inputs), &inputs)
+        let columns = Vec::from_iter(self.projection.iter().map(|index| &old.columns[*index]));
+        widen_inputs(&mut old.relation, later);
+        let normalize_plan = |plan: &RelationExpr, projection: &[usize]| {
+            let inputs = later.extract_items(plan.list_collections());
+            optimize(optimize(plan.clone().project(projection.to_vec()), &inputs), &inputs)
         };
-        Ok(
-            if redefined.iter().all(|(old, new)| old.get_key_columns() == new.get_key_columns())
-                && normalize_plan(old, &old_columns) == normalize_plan(new, &new_columns)
-            {
-                Verdict::Continue
-            } else if pairs.all(|(old, new)| old.name == new.name) {
-                if planted::is_active("subscriber-keeps-plan") { Verdict::Continue } else { Verdict::ChangePlan }
-            } else {
-                Verdict::End
-            },
-        )
+        // An input that gains a column shifts the result columns of the later inputs, one of which can have its name.
+        let [first_match, last_match] = match_columns(&columns, &new.columns);
+        let get_type = |index: usize| new.columns.get(index).map(|column| column.scalar_type);
+        let same_indexes = Some(self.projection.clone()).filter(|indexes| {
+            indexes.iter().map(|index| get_type(*index)).eq(columns.iter().map(|column| Some(column.scalar_type)))
+        });
+        let old_plan = normalize_plan(&old.relation, &self.projection);
+        let equal_projection = [same_indexes, first_match.clone(), last_match.clone()]
+            .into_iter()
+            .flatten()
+            .find(|projection| normalize_plan(&new.relation, projection) == old_plan);
+        let has_same_keys = redefined.iter().all(|(old, new)| old.get_key_columns() == new.get_key_columns());
+        let change_plan = |projection, has_other_rows| {
+            let (timestamp, catalog) = (later.get_change_timestamp(), later.clone());
+            Verdict::ChangePlan(PlanChange { timestamp, catalog, projection: Some(projection), has_other_rows })
+        };
+        Ok(match equal_projection {
+            Some(_) if has_same_keys && replacing.is_none() => Verdict::Continue,
+            // The plan is the same, but the subscription now depends on the view that has taken the name.
+            Some(projection) if redefined.is_empty() => change_plan(projection, false),
+            _ if planted::is_active("subscriber-keeps-plan") => Verdict::Continue,
+            Some(projection) => change_plan(projection, true),
+            None => first_match
+                .filter(|first| Some(first) == last_match.as_ref())
+                .map_or(Verdict::End, |projection| change_plan(projection, true)),
+        })
     }
 
     /// Returns whether the subscription may pass a time whose catalog is `later`.
@@ -234,11 +282,14 @@ impl SubscribedQuery {
         ignore_statement_error(self.parsed.compile(catalog, &self.context, &self.list_parameter_hints()))
     }
 
-    /// Returns the plan for `catalog` without its barriers and indexes, which change no row, or `None` if the statement is
-    /// invalid there. The result serves only for comparisons.
-    fn plan_without_barriers(&self, catalog: &Catalog) -> SqlResult<Option<(RelationExpr, Option<Vec<Column>>)>> {
-        let bound = self.parsed.bind_statement(catalog, &self.context, &self.list_parameter_hints());
-        let Some(bound) = ignore_statement_error(bound)? else { return Ok(None) };
+    /// Returns `None` if the statement is invalid in `catalog`.
+    fn bind_statement(&self, catalog: &Catalog) -> SqlResult<Option<BoundStatement>> {
+        ignore_statement_error(self.parsed.bind_statement(catalog, &self.context, &self.list_parameter_hints()))
+    }
+
+    /// Returns `None` if the statement is invalid in `catalog`.
+    fn plan_without_barriers(&self, catalog: &Catalog) -> SqlResult<Option<ComparablePlan>> {
+        let Some(bound) = self.bind_statement(catalog)? else { return Ok(None) };
         let bound = match bound.plan {
             Plan::CopyTo(copy) => Arc::unwrap_or_clone(copy.statement),
             Plan::Declare { statement, .. } => Arc::unwrap_or_clone(statement),
@@ -251,7 +302,10 @@ impl SubscribedQuery {
             }
         });
         let inputs = catalog.extract_items(plan.relation.list_collections());
-        Ok(Some((optimize(plan.relation, &inputs), bound.columns)))
+        let mut columns = bound.columns.unwrap_or_default();
+        // Those of the envelope come first.
+        columns.drain(..columns.len() - plan.relation.get_arity());
+        Ok(Some(ComparablePlan { relation: optimize(plan.relation, &inputs), columns }))
     }
 
     fn list_parameter_hints(&self) -> Vec<Option<ScalarType>> {
@@ -264,6 +318,26 @@ fn build_change_error(changed_at: Timestamp) -> SqlError {
     SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message)
         .with_detail("A name or a constant of its query has another meaning, or a column changes its rows.")
         .with_hint(format!("Resume UP TO {changed_at}, and then subscribe with a snapshot AS OF {changed_at}."))
+}
+
+fn build_denial(changed_at: Timestamp, cause: &SqlError) -> SqlError {
+    let message =
+        format!("the subscription cannot pass timestamp {changed_at}: in the catalog of that time, {}", cause.message);
+    SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message)
+        .with_detail("The replaced definition of a view also needs the privileges of its time.")
+        .with_hint(format!("Resume UP TO {changed_at}, and then subscribe with a current snapshot."))
+}
+
+/// Returns the first and the last ascending indexes at which `columns` has the names and the types of `expected`.
+fn match_columns(expected: &[&Column], columns: &[Column]) -> [Option<Arc<[usize]>>; 2] {
+    let is_match = |column: &Column, index: &usize| {
+        (&columns[*index].name, columns[*index].scalar_type) == (&column.name, column.scalar_type)
+    };
+    let (mut ascending, mut descending) = (0..columns.len(), (0..columns.len()).rev());
+    let first = expected.iter().map(|column| ascending.find(|index| is_match(column, index))).collect();
+    let last: Option<Vec<_>> =
+        expected.iter().rev().map(|column| descending.find(|index| is_match(column, index))).collect();
+    [first, last.map(|indexes| indexes.into_iter().rev().collect())]
 }
 
 /// Returns whether every plan over the version `old` of a relation stays right for the version `new`.

@@ -19,8 +19,10 @@ use super::upsert::UpsertState;
 pub struct Evaluation {
     dataflow: SteppedDataflow,
     failures: FailureTracker,
-    /// `None` without `ENVELOPE UPSERT`, or if its key is known to be unique.
+    /// `None` without `ENVELOPE UPSERT`, or if its key is known to be unique in the rows that the client has and gets.
     upsert_state: Option<UpsertState>,
+    /// With `ENVELOPE UPSERT`, the number of its key columns if they are unique in this plan.
+    unique_key_count: Option<usize>,
     as_of: Timestamp,
     with_snapshot: bool,
     /// Whether the rows of the inputs at `as_of` are needed.
@@ -49,7 +51,8 @@ impl Evaluation {
         let is_unique = |key_count: usize| {
             find_unique_key(relation, catalog).is_some_and(|key| key.iter().all(|column| *column < key_count))
         };
-        let upsert_state = plan.upsert_key_count.filter(|key_count| !is_unique(*key_count)).map(UpsertState::new);
+        let unique_key_count = plan.upsert_key_count.filter(|key_count| is_unique(*key_count));
+        let upsert_state = plan.upsert_key_count.filter(|_| unique_key_count.is_none()).map(UpsertState::new);
         let limits = Limits::new(limit_bytes);
         let mut dataflow = Dataflow::new(relation)?.with_limits(limits);
         if dataflow.get_sources().iter().all(|source| has_consolidated_batches(source, catalog)) {
@@ -62,6 +65,7 @@ impl Evaluation {
             is_stateless: runs_on_worker(relation) && upsert_state.is_none(),
             has_distinct_rows: find_unique_key(relation, catalog).is_some(),
             upsert_state,
+            unique_key_count,
             as_of,
             with_snapshot: plan.with_snapshot,
             limit_bytes,
@@ -72,6 +76,8 @@ impl Evaluation {
 
     /// Makes the snapshot a change from `rows`, which the client has for the time before `lower`.
     pub fn continue_from(&mut self, rows: &RowBatch, lower: Timestamp, first_live_time: Timestamp) -> SqlResult<()> {
+        // The key need not be unique in `rows`.
+        self.upsert_state = self.upsert_state.take().or(self.unique_key_count.map(UpsertState::new));
         self.upsert_state.as_mut().map(|state| state.apply_changes(rows)).transpose()?;
         self.failures = FailureTracker::new(lower - 1, first_live_time);
         (self.retractions, self.pending_lower) =
@@ -163,6 +169,7 @@ impl Evaluation {
             if let Some(state) = &mut self.upsert_state {
                 span.rows = state.apply_changes(&span.rows)?;
             }
+            self.upsert_state.take_if(|_| self.unique_key_count.is_some());
             if self.with_snapshot || span.timestamp > self.as_of {
                 sequencer.push_span(span);
             }

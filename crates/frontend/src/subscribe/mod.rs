@@ -42,7 +42,7 @@ pub use self::definition::{PlanChange, SubscribedQuery};
 use self::envelope::Envelope;
 use self::evaluation::Evaluation;
 pub use self::input::StreamContext;
-use self::plan_switch::{PlanStarter, RunningPlan};
+use self::plan_switch::{FormerPlan, PlanStarter, RunningPlan};
 pub use self::position::{
     check_archived_views, check_position, check_resume_time, find_upgrade_after, is_table_projection,
     wait_until_in_lineage,
@@ -105,6 +105,8 @@ pub struct Subscription {
     starter: Arc<PlanStarter>,
     /// Present while the dataflow after a change of the plan starts.
     next_plan: Option<parking_lot::Mutex<NextPlan>>,
+    /// The last replaced plan that had a result.
+    former_plan: Option<Box<FormerPlan>>,
 }
 
 impl Subscription {
@@ -127,10 +129,9 @@ impl Subscription {
         // A subscription whose last time has no result must not end as if it were complete.
         let first_live_time = up_to.map_or(read_timestamp, |up_to| read_timestamp.min(up_to.saturating_sub(1)));
         let (parameters, column_count) = (Row::pack(parameters.iter().copied()), plan.relation.get_arity());
-        let starter =
-            Arc::new(PlanStarter { frontend: frontend.clone(), parameters, context, first_live_time, column_count });
+        let starter = Arc::new(PlanStarter { frontend: frontend.clone(), parameters, context, first_live_time });
         let RunningPlan { catalog, stream, evaluation, holds, joined_inputs_hold } =
-            starter.start_plan(plan, catalog, as_of, true)?;
+            starter.start_plan(plan, &Vec::from_iter(0..column_count), catalog, as_of, true)?;
         let paging_bytes = evaluation.get_snapshot_limit_bytes(frontend.config.max_buffered_result_bytes);
         let snapshot_pages = match (paging_bytes, &*stream.inputs) {
             // `UP TO` excludes the snapshot.
@@ -166,6 +167,7 @@ impl Subscription {
             _joined_inputs_hold: joined_inputs_hold,
             starter,
             next_plan: None,
+            former_plan: None,
             pending_acknowledgment: plan.with_progress.then(|| (frontend.reads.clone(), read_timestamp)),
         })
     }
@@ -225,6 +227,7 @@ impl Subscription {
     async fn advance(&mut self) -> SqlResult<()> {
         // The previous call may have been interrupted during a step.
         self.evaluation.wait_for_step(&mut self.sequencer).await?;
+        self.access.set_position(self.sequencer.get_undelivered_lower());
         // The sequencer passes `as_of` only if that time has no error.
         if self.snapshot_pages.is_some() && self.sequencer.get_upper() > self.as_of {
             return Box::pin(self.deliver_snapshot_page()).await;
@@ -278,8 +281,13 @@ impl Subscription {
         let change = change.clone();
         let next_plan = self.next_plan.get_or_insert_with(|| {
             let lower = self.sequencer.truncate_spans(change.timestamp);
-            let start =
-                self.starter.clone().start_next_plan(query.clone(), self.catalog.clone(), change.clone(), lower);
+            // If the current plan has had no result, the client still has the rows of the former one.
+            let former = match self.former_plan.take().filter(|former| lower <= former.end) {
+                Some(former) => *former,
+                None => FormerPlan { query: query.clone(), catalog: self.catalog.clone(), end: change.timestamp },
+            };
+            self.former_plan = Some(Box::new(FormerPlan { end: change.timestamp, ..former.clone() }));
+            let start = self.starter.clone().start_next_plan(query.clone(), change.clone(), former, lower);
             parking_lot::Mutex::new(Box::pin(start))
         });
         // An error of the new plan must not be visible ahead of the oracle.
@@ -326,7 +334,12 @@ impl Subscription {
     /// Waits until `due_time` is published. Then it delivers the published events, and fails if an error follows them.
     async fn wait_and_deliver_events(&mut self, due_time: Timestamp) -> SqlResult<()> {
         self.wait_for_acknowledgment().await;
-        self.stream.get_alarm().wait_until_published(due_time).await;
+        // Without an input, `due_time` can be far away or never come.
+        tokio::select! {
+            biased;
+            _ = self.stream.get_alarm().wait_until_published(due_time) => {}
+            result = self.access.wait_for_change() => return result,
+        }
         let plan_end = self.access.get_plan_end();
         let mut published = self.access.wait_until_readable(due_time).await?;
         // The next call removes what the dataflow has computed after the end of its plan.

@@ -1,7 +1,8 @@
 //! Starts the dataflows of a subscription: the first one, and one at each [`PlanChange`].
 //!
-//! The client has the result of the old plan through the time before the change. The new dataflow starts with a snapshot at
-//! the change, from which a snapshot of the old plan is subtracted, so the client receives exactly the difference.
+//! The client has the last result before the change. That is one of an even earlier plan if the old one has only failed. The
+//! new dataflow starts with a snapshot at the change, from which that result is subtracted, so the client receives exactly
+//! the difference.
 
 use std::sync::Arc;
 
@@ -28,6 +29,15 @@ pub struct RunningPlan {
     pub joined_inputs_hold: Option<JoinedInputsHold>,
 }
 
+/// A plan whose dataflow has been replaced.
+#[derive(Clone)]
+pub struct FormerPlan {
+    pub query: SubscribedQuery,
+    pub catalog: Arc<Catalog>,
+    /// The first time of the next plan.
+    pub end: Timestamp,
+}
+
 /// What all dataflows of one subscription have in common.
 pub struct PlanStarter {
     pub frontend: Arc<Frontend>,
@@ -36,15 +46,15 @@ pub struct PlanStarter {
     pub context: Box<dyn Context + Send + Sync>,
     /// See [`super::failures::FailureTracker`].
     pub first_live_time: Timestamp,
-    /// The number of result columns that the client expects.
-    pub column_count: usize,
 }
 
 impl PlanStarter {
-    /// Builds the dataflow of `plan` and opens its streams at `as_of`. With `may_page`, the caller reads a large snapshot in pages.
+    /// Builds the dataflow of the columns `projection` of `plan`, and opens its streams at `as_of`. With `may_page`, the caller
+    /// reads a large snapshot in pages.
     pub fn start_plan(
         &self,
         plan: &SubscribePlan,
+        projection: &[usize],
         catalog: Arc<Catalog>,
         as_of: Timestamp,
         may_page: bool,
@@ -52,8 +62,8 @@ impl PlanStarter {
         let (frontend, limit_bytes) = (&self.frontend, self.frontend.config.max_result_bytes);
         let mut relation: RelationExpr =
             super::bind_relation(&plan.relation, &self.parameters.unpack(), &*self.context);
-        if relation.get_arity() > self.column_count {
-            relation = relation.project((0..self.column_count).collect());
+        if !projection.iter().copied().eq(0..relation.get_arity()) {
+            relation = relation.project(projection.to_vec());
         }
         let evaluation = Evaluation::new(&relation, plan, &catalog, as_of, self.first_live_time, limit_bytes)?;
         let collections: Arc<[_]> = plan.relation.list_collections().into_iter().collect();
@@ -69,23 +79,25 @@ impl PlanStarter {
         Ok(RunningPlan { catalog, stream, evaluation, holds, joined_inputs_hold })
     }
 
-    /// Returns what follows `query`, whose dataflow has `catalog` and has completed the times before `lower`.
+    /// Returns what follows `query` from `change` on. The client will have the result of `former` at the time before `lower`.
     pub async fn start_next_plan(
         self: Arc<Self>,
         query: SubscribedQuery,
-        catalog: Arc<Catalog>,
         change: PlanChange,
+        former: FormerPlan,
         lower: Timestamp,
     ) -> SqlResult<(SubscribedQuery, RunningPlan)> {
         let next_query = query.apply_change(&change)?;
-        let next_plan = SubscribePlan { with_snapshot: change.has_new_plan, ..get_plan(&next_query)?.clone() };
-        if !change.has_new_plan {
-            return Ok((next_query, self.start_plan(&next_plan, change.catalog, lower - 1, false)?));
+        let has_other_rows = change.has_other_rows || former.end < change.timestamp;
+        let next_plan = SubscribePlan { with_snapshot: has_other_rows, ..get_plan(&next_query)?.clone() };
+        let as_of = if has_other_rows { change.timestamp } else { lower - 1 };
+        let mut next = self.start_plan(&next_plan, &next_query.projection, change.catalog, as_of, false)?;
+        if has_other_rows {
+            let plan =
+                SubscribePlan { with_snapshot: true, upsert_key_count: None, ..get_plan(&former.query)?.clone() };
+            let former = self.start_plan(&plan, &former.query.projection, former.catalog, lower - 1, false)?;
+            next.evaluation.continue_from(&compute_snapshot(former, lower - 1).await?, lower, self.first_live_time)?;
         }
-        let mut next = self.start_plan(&next_plan, change.catalog, change.timestamp, false)?;
-        let plan = SubscribePlan { with_snapshot: true, upsert_key_count: None, ..get_plan(&query)?.clone() };
-        let rows = compute_snapshot(self.start_plan(&plan, catalog, lower - 1, false)?, lower - 1).await?;
-        next.evaluation.continue_from(&rows, lower, self.first_live_time)?;
         Ok((next_query, next))
     }
 }

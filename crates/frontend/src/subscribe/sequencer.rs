@@ -125,6 +125,11 @@ impl Sequencer {
         self.upper
     }
 
+    /// Returns the first time whose changes the client may still lack.
+    pub fn get_undelivered_lower(&self) -> Timestamp {
+        self.spans.front().map_or(self.upper, |span| span.lower)
+    }
+
     /// Returns the latest marker.
     pub fn get_progress(&self) -> Timestamp {
         self.progress
@@ -170,9 +175,16 @@ impl Sequencer {
 
     /// Appends the events that are complete and below `published`.
     pub fn deliver_events(&mut self, published: Timestamp, lineage: &Lineage, output: &mut VecDeque<Event>) {
+        let limit = self.upper.min(published).min(self.up_to);
+        if self.is_resumed && self.up_to > self.as_of && !std::mem::replace(&mut self.has_first_marker, true) {
+            // The client can have seen the marker after `as_of`, so none may precede that.
+            if self.with_progress && limit > self.as_of {
+                self.progress = self.as_of + 1;
+                output.push_back(Event::Progress(self.progress, ResumeToken::new(self.as_of, lineage)));
+            }
+        }
         self.deliver_first_marker(lineage, output);
         self.is_started = true;
-        let limit = self.upper.min(published).min(self.up_to);
         let row_limit =
             if self.with_progress { limit } else { limit.max(self.upper.min(self.up_to).min(self.as_of + 1)) };
         while let Some(span) = self.spans.pop_front_if(|span| span.timestamp < row_limit) {

@@ -53,6 +53,7 @@ impl Binder<'_> {
         if relation.columns.iter().any(|column| self.columns[column.id].is_null_extended) {
             return Err(SqlError::unsupported("a whole-row reference to the nullable side of an outer join"));
         }
+        self.catalog.get_read_set().reads_column_names = true;
         let build_field = |index| Expr::RowField { relation: name.clone(), index };
         let fields =
             relation.columns.iter().enumerate().filter(|(_, column)| !self.stored.dropped_columns.contains(&column.id));

@@ -2,6 +2,9 @@
 
 mod renames;
 mod replacements;
+mod result_copy;
+mod subscriber_plans;
+mod subscriber_privileges;
 
 use tokio_postgres::Client;
 

@@ -95,12 +95,9 @@ async fn a_subscriber_resumes_from_its_last_progress_row_once_the_row_is_correct
     assert_eq!(follow_until_failure(&client, &options).await, failed_at);
 
     let recovered_at = commit_write(&client, "UPDATE scans SET weight = 2 WHERE id = 2").await;
-    let mut rows =
-        query_sorted_rows(&client, &format!("SUBSCRIBE stacked_count {options} UP TO {recovered_at} + 1")).await;
-    // A progress row at the start of the failed interval is optional.
-    rows.retain(|row| *row != format!("{failed_at}|t|NULL|NULL"));
+    let rows = query_sorted_rows(&client, &format!("SUBSCRIBE stacked_count {options} UP TO {recovered_at} + 1")).await;
     let expected = [
-        format!("{}|t|NULL|NULL", failed_at - 1),
+        format!("{failed_at}|t|NULL|NULL"),
         format!("{recovered_at}|f|-1|1"),
         format!("{recovered_at}|f|1|2"),
         format!("{}|t|NULL|NULL", recovered_at + 1),
