@@ -1,8 +1,10 @@
 # C270: a dropped former input can leave a gap in retained history
 
-**Found by** reading the code. It has not been reproduced.
+**Found by** reading the code. A test of the catalog later reproduced it, with an immediate restart of the worker.
 
-**Cause.** A rebuilt view computes the times that its archive lacks from the former definition. Nothing keeps that definition's inputs from being dropped, and
-the replay then records those times as lost.
+**Cause.** A rebuilt view computes the times that its archive lacks from the former definition. Nothing kept that definition's inputs from being dropped, and
+the replay then recorded those times as lost.
 
-**State.** Open. `DROP` could wait until the archives have passed the replacement.
+**Fix.** Workers keep the rows of a dropped former input; see [D605](D605-added-key-loses-view-history.md). One transaction can now also replace a view and drop its input.
+
+**Test.** `history/former_inputs.rs`.

@@ -402,6 +402,7 @@ impl Catalog {
                 renamed_at: 0,
                 comments: BTreeMap::new(),
                 revision: Revision::default(),
+                definition_summary: None,
                 owner: owner.clone(),
                 grants: self.collect_item_grants(owner, &name.schema, kind)?,
                 create_sql: create_sql.clone(),

@@ -45,7 +45,7 @@ impl CollectionGraph for Metadata {
     }
 
     fn has_collection(&self, collection: CollectionId) -> bool {
-        self.catalog.get_item(collection).is_some()
+        self.catalog.get_stored_item(collection).is_some()
     }
 
     fn list_retentions(&self) -> impl Iterator<Item = (CollectionId, Duration)> {
@@ -62,11 +62,11 @@ impl CollectionGraph for Metadata {
         let current = self.catalog.get_item(collection);
         let staged = self.catalog.get_staged_view(collection).map(|view| &view.item);
         let others = self.catalog.list_former_definitions(collection).map(|(_, item)| item).chain(staged);
-        let is_additional = |id: &&CollectionId| {
-            self.has_collection(**id) && current.is_some_and(|item| !item.dependencies.contains(id))
-        };
-        let other_inputs = BTreeSet::from_iter(others.flat_map(|item| &item.dependencies).filter(is_additional));
-        current.into_iter().flat_map(|item| &item.dependencies).chain(other_inputs).copied()
+        let is_additional =
+            |id: &CollectionId| self.has_collection(*id) && current.is_none_or(|item| !item.dependencies.contains(id));
+        // The plain views that those definitions name can have other inputs by now.
+        let other_inputs = BTreeSet::from_iter(others.flat_map(|item| item.list_plan_inputs()).filter(is_additional));
+        current.into_iter().flat_map(|item| &item.dependencies).copied().chain(other_inputs)
     }
 
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)> {
@@ -88,7 +88,7 @@ impl CollectionGraph for Metadata {
     }
 
     fn list_table_replicas(&self) -> impl Iterator<Item = (PartitionId, &[NodeId])> {
-        let tables = self.catalog.list_collections().filter(|item| item.as_table().is_some());
+        let tables = self.catalog.list_stored_items().filter(|item| item.as_table().is_some());
         tables.flat_map(|item| self.list_partitions(item.id)).map(|partition| (partition, self.get_replicas(partition)))
     }
 }

@@ -6,9 +6,11 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidemark_expr::{Mfp, RelationExpr, ScalarExpr};
-use tidemark_repr::{ClusterId, CollectionId, Column, Datum, Row, RowRef, TimeZone, Timestamp, compute_partition};
+use tidemark_repr::{
+    ClusterId, CollectionId, Column, Datum, LogId, Row, RowRef, TimeZone, Timestamp, compute_partition,
+};
 
-use crate::{Revision, RowOrder, ViewEnvironment};
+use crate::{DefinitionSummary, Revision, RowOrder, ViewEnvironment};
 
 /// The name of an item.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,6 +52,9 @@ pub struct Item {
     /// When its meaning has changed.
     #[serde(default)]
     pub revision: Revision,
+    /// What a view remembers of its earlier definitions.
+    #[serde(default)]
+    pub definition_summary: Option<Box<DefinitionSummary>>,
     /// The owning role.
     pub owner: String,
     /// The privileges of other roles.
@@ -340,6 +345,11 @@ impl Item {
     /// peeks and streams resolve the partition of a view to those of its current generation.
     pub fn get_partition_count(&self) -> u32 {
         self.as_table().and_then(|table| table.partition_count).unwrap_or(1)
+    }
+
+    /// Returns the log of the partition at `index`, or `None` if the item is no table.
+    pub(crate) fn get_log(&self, index: u32) -> Option<LogId> {
+        Some(self.as_table()?.partition_count.map_or(crate::metadata::Metadata::DEFAULT_LOG, |_| LogId(index + 1)))
     }
 
     /// Returns the only partition of a table whose rows can pass the filter of `mfp`, if that fixes its partition columns.

@@ -16,7 +16,9 @@ mod copies;
 pub mod copy_selection;
 mod decode;
 mod default_grants;
+mod definition_summary;
 mod dependencies;
+mod dropped_inputs;
 mod environment;
 mod format;
 mod former_names;
@@ -54,6 +56,7 @@ pub use capacity::{CatalogCapacity, count_message_bytes};
 pub use conditions::{CatalogCondition, RelationScope};
 pub use decode::{build_failing_plan, decode_with_definitions, has_load_error, is_failing_plan};
 pub use default_grants::{DefaultGrant, DefaultScope};
+pub use definition_summary::{DefinitionSummary, changes_query};
 pub use dependencies::CatalogDependencies;
 pub use environment::{InputItem, ViewEnvironment, ViewInput};
 pub use format::{format_create_table, format_name, format_options, format_retention};
@@ -267,8 +270,7 @@ impl Catalog {
 
     /// Returns the log of a table partition, or `None` if the collection is no table.
     pub fn get_log(&self, partition: PartitionId) -> Option<LogId> {
-        let table = self.get_item(partition.collection)?.as_table()?;
-        Some(table.partition_count.map_or(metadata::Metadata::DEFAULT_LOG, |_| LogId(partition.index + 1)))
+        self.get_item(partition.collection)?.get_log(partition.index)
     }
 
     /// Returns the schema `name`.

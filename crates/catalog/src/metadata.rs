@@ -210,7 +210,7 @@ pub struct Metadata {
 /// One change to the [`Metadata`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MetadataChange {
-    /// Applies catalog operations atomically.
+    /// Applies catalog operations atomically. Only commands of earlier releases drop or replace items with it.
     Catalog(Vec<CatalogOp>),
     /// Adds or replaces a node.
     SetNode(NodeDescriptor),
@@ -234,6 +234,8 @@ pub enum MetadataChange {
     SetCoordinatorCount(usize),
     /// Raises the cluster version.
     SetClusterVersion(u32),
+    /// See [`Catalog::commit_operations`].
+    Ddl(Vec<CatalogOp>),
 }
 
 /// The changes that lead from the previous metadata version to `version`.
@@ -256,6 +258,9 @@ impl Metadata {
         match change {
             MetadataChange::Catalog(operations) => {
                 Arc::make_mut(&mut self.catalog).apply_all(operations, timestamp)?;
+            }
+            MetadataChange::Ddl(operations) => {
+                Arc::make_mut(&mut self.catalog).commit_operations(operations, timestamp)?;
             }
             MetadataChange::SetNode(node) => {
                 Arc::make_mut(&mut self.nodes).insert(node.id, Arc::new(node.clone()));
@@ -313,16 +318,16 @@ impl Metadata {
         self.nodes.values().map(Arc::as_ref).filter(move |node| node.role == role)
     }
 
-    /// Returns the log of a table partition, or `None` if the collection is no table.
+    /// Returns the log of a table partition, or `None` if the collection is no [stored](Catalog::get_stored_item) table.
     pub fn get_log(&self, partition: PartitionId) -> Option<LogId> {
-        self.catalog.get_log(partition)
+        self.catalog.get_stored_item(partition.collection)?.get_log(partition.index)
     }
 
-    /// Lists the partitions with the current rows of `collection`; none if it does not exist.
+    /// Lists the partitions with the current rows of `collection`; none if it is not stored.
     pub fn list_partitions(&self, collection: CollectionId) -> impl Iterator<Item = PartitionId> + use<> {
         let (generation, count) = match self.layouts.get(&collection).map(Layout::get_current) {
             Some(current) => (current.id, current.count_partitions(Stage::Output)),
-            None => (0, self.catalog.get_item(collection).map_or(0, |item| item.get_partition_count())),
+            None => (0, self.catalog.get_stored_item(collection).map_or(0, |item| item.get_partition_count())),
         };
         (0..count).map(move |index| PartitionId { collection, generation, stage: Stage::Output, index })
     }

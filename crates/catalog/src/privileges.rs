@@ -167,13 +167,13 @@ impl Catalog {
     fn check_view_definitions(&self, user: &str, root: &Item) -> SqlResult<()> {
         let current = self.get_current();
         let is_replaced = |item: &Item| {
-            current.get_item(item.id).is_none_or(|later| {
-                item.as_table().is_none() && later.revision.definition_number != item.revision.definition_number
-            })
+            item.as_table().is_none() && current.get_item(item.id).is_none_or(|later| !later.has_query_of(item))
         };
-        let (mut pending, mut visited) = (vec![root], BTreeSet::new());
-        while let Some(view) = pending.pop() {
+        let (mut pending, mut visited) = (vec![(root, root)], BTreeSet::new());
+        while let Some((view, reader)) = pending.pop() {
             let successor = self.find_successor(view).unwrap_or(view);
+            // The nearest existing view has recorded the privileges at the drop of what is below it.
+            let reader = self.find_successor(view).unwrap_or(reader);
             if is_replaced(view) && !current.has_ownership(user, &successor.owner) {
                 let is_same_role = self.identify_role(user) == current.identify_role(user);
                 if !is_same_role || !self.has_privilege(user, Privilege::Select, &root.owner, &root.grants) {
@@ -184,21 +184,43 @@ impl Catalog {
             for input in self.list_read_inputs(view) {
                 match self.find_successor(input) {
                     Some(input) => current.check_view_input(successor, input)?,
-                    None if current.has_ownership(&successor.owner, &input.owner) => {}
-                    None => return Err(build_dropped_error(input)),
+                    None => self.check_dropped_input(reader, input)?,
                 }
                 // A grant on the successor of a replaced `input` does not cover the earlier definition.
-                if is_replaced(input) {
+                if is_replaced(input) || current.get_item(input.id).is_none() {
                     self.check_view_input(view, input)?;
                 }
-                pending.extend(visited.insert(input.id).then_some(input.as_ref()));
+                let dropped_reader = current.get_item(input.id).is_none().then_some(reader.id);
+                pending.extend(visited.insert((input.id, dropped_reader)).then_some((input.as_ref(), reader)));
             }
         }
         Ok(())
     }
 
+    /// Fails with 42501 if the owner of the view `successor` had lost `SELECT` on `input` when that was dropped, or lacks it on the
+    /// relation that has taken its place.
+    fn check_dropped_input(&self, successor: &Item, input: &Item) -> SqlResult<()> {
+        let current = self.get_current();
+        let namesake = current.find_item(&input.name.schema, &input.name.item);
+        if let Some(namesake) = namesake.filter(|namesake| successor.has_read_relation(namesake.id)) {
+            current.check_view_input(successor, namesake)?;
+        }
+        let could_read = successor.could_read_dropped_input(input.id, self.get_change_timestamp());
+        if could_read.unwrap_or_else(|| current.has_ownership(&successor.owner, &input.owner))
+            || current.has_ownership(&successor.owner, READ_ALL_ROLE)
+        {
+            return Ok(());
+        }
+        let (name, owner) = (&successor.name, &successor.owner);
+        let detail =
+            format!("Role \"{owner}\", the owner of {name}, is not known to have had SELECT when it was dropped.");
+        Err(build_item_denial(input)
+            .with_detail(detail)
+            .with_hint("Transfer the view to a member of pg_read_all_data."))
+    }
+
     /// Fails with 42501 if the owner of `view` may not select from `input`.
-    fn check_view_input(&self, view: &Item, input: &Item) -> SqlResult<()> {
+    pub(crate) fn check_view_input(&self, view: &Item, input: &Item) -> SqlResult<()> {
         // As in PostgreSQL, `USAGE` on the schema was needed only to resolve the name.
         if self.has_privilege(&view.owner, Privilege::Select, &input.owner, &input.grants) {
             return Ok(());

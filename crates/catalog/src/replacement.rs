@@ -9,6 +9,7 @@
 //! its commit, a transaction *stages* its new definitions, so that they hydrate while the old ones serve. Staging changes no
 //! object and no catalog version, and a commit without it is correct too: reads then wait for the hydration.
 
+use imbl::ordmap::DiffItem;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 
 use crate::history::ObjectVersion;
@@ -82,7 +83,10 @@ pub enum StagingOp {
 pub(crate) struct Replacements {
     staged: OrdMap<CollectionId, StagedView>,
     /// By the view and the time at which the definition ended.
-    ended: OrdMap<(CollectionId, Timestamp), Arc<Item>>,
+    pub ended: OrdMap<(CollectionId, Timestamp), Arc<Item>>,
+    /// See [`crate::dropped_inputs`].
+    #[serde(default)]
+    pub dropped_inputs: OrdMap<CollectionId, Arc<Item>>,
 }
 
 impl StagedView {
@@ -95,8 +99,8 @@ impl StagedView {
             }
             Arc::new(input)
         };
-        let ids = item.as_materialized_view().into_iter().flat_map(|view| view.plan.list_collections());
-        let inputs = ids.filter_map(|id| catalog.get_item(id)).map(remove_plan).collect();
+        let inputs =
+            item.list_plan_inputs().into_iter().filter_map(|id| catalog.get_item(id)).map(remove_plan).collect();
         Self { token, item: item.clone(), inputs, refuses_errors, is_committed: false, expires_at: 0, outcome: None }
     }
 
@@ -144,7 +148,7 @@ impl Catalog {
         Ok(())
     }
 
-    fn keep_former_definition(&mut self, item: Arc<Item>, ended_at: Timestamp) {
+    pub(crate) fn keep_former_definition(&mut self, item: Arc<Item>, ended_at: Timestamp) {
         let id = item.id;
         if item.created_at.max(item.revision.defined_at) < ended_at {
             self.replacements.ended.insert((id, ended_at), item);
@@ -203,6 +207,19 @@ impl Catalog {
         };
         self.replacements.staged.extend(views.into_iter().map(|view| (view.item.id, view)));
         Ok(())
+    }
+
+    /// Lists the relations that have another definition than in the `earlier` catalog, each with that version and this one.
+    pub fn list_redefined_items<'a>(
+        &'a self,
+        earlier: &'a Self,
+    ) -> impl Iterator<Item = (&'a Arc<Item>, &'a Arc<Item>)> {
+        earlier.items.diff(&self.items).filter_map(|change| match change {
+            DiffItem::Update { old: (_, old), new: (_, new) } => {
+                (old.revision.definition_number != new.revision.definition_number).then_some((old, new))
+            }
+            _ => None,
+        })
     }
 
     /// Returns the staged definition of the view `id`.

@@ -64,7 +64,7 @@ impl Catalog {
 
     /// Returns the highest partition count of a table, including tables whose rows wait for their logs.
     pub fn get_max_partition_count(&self) -> u32 {
-        let partition_counts = self.list_items().filter_map(|item| item.as_table()?.partition_count);
+        let partition_counts = self.list_stored_items().filter_map(|item| item.as_table()?.partition_count);
         partition_counts.fold(self.reservations.partition_count, Ord::max)
     }
 

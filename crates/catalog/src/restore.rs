@@ -271,6 +271,7 @@ pub(crate) fn set_id_offset(item: &mut Item, id_offset: u32) {
     let translate_id = |id: CollectionId| CollectionId(id.0 + difference);
     (item.id, item.id_offset) = (translate_id(item.id), id_offset);
     item.dependencies = item.dependencies.iter().copied().map(translate_id).collect();
+    item.definition_summary.iter_mut().for_each(|summary| summary.translate_ids(translate_id));
     item.list_inputs_mut()
         .iter_mut()
         .flat_map(|input| &mut input.item)

@@ -76,7 +76,8 @@ impl DefinitionGate {
             let end = catalog.find_generation_definition(view, generation)?.0;
             return Some(end.filter(|_| !planted::is_active("old-plan-after-switch")).unwrap_or(Timestamp::MAX));
         };
-        let mut definitions = catalog.list_former_definitions(view).chain([(Timestamp::MAX, catalog.get_item(view)?)]);
+        let current = catalog.get_item(view).map(|item| (Timestamp::MAX, item));
+        let mut definitions = catalog.list_former_definitions(view).chain(current);
         definitions.find(|(_, item)| item.revision.definition_number == number).map(|(end, _)| end)
     }
 

@@ -153,8 +153,8 @@ impl Pipeline {
     ) -> SqlResult<Self> {
         let (metadata, partition, as_of) = (view.worker.control.get_metadata(), view.get_partition_id(), start.as_of);
         let (mut plan, catalog) = match earlier {
-            Some(earlier) => (earlier.build_plan(view, &metadata), &*metadata.catalog),
-            None => (view.build_plan()?, &view.catalog),
+            Some(earlier) => earlier.build_plan(view, &metadata),
+            None => (view.build_plan()?, view.catalog.clone()),
         };
         // Every replica gets the same error from the same definition, so it becomes the view's contents.
         let dataflow = Dataflow::new(&plan).or_else(|error| {
@@ -172,7 +172,7 @@ impl Pipeline {
         let mut failure =
             since.map(|since| StreamError::Compacted { collection: view.item.id, timestamp: as_of, since });
         for (source_index, source) in dataflow.get_sources().iter().enumerate() {
-            match view.list_streams(source, catalog) {
+            match view.list_streams(source, &catalog) {
                 Some(streams) => sources.extend(streams),
                 None => drop(failure.get_or_insert(StreamError::Dropped { collection: source.collection })),
             }

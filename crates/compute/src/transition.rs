@@ -18,7 +18,7 @@ use std::sync::{Arc, Weak};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::Metadata;
-use tidemark_catalog::{CatalogOp, Item, StagingOp};
+use tidemark_catalog::{Catalog, CatalogOp, Item, StagingOp};
 use tidemark_client::StreamError;
 use tidemark_expr::{Function, Mfp, MfpEvaluator, RelationExpr, ScalarExpr};
 use tidemark_repr::hash::HashMap;
@@ -76,12 +76,15 @@ impl View {
 }
 
 impl EarlierDefinition {
-    /// Returns the optimized plan for the partition `view`.
-    pub fn build_plan(&self, view: &View, metadata: &Metadata) -> RelationExpr {
-        match self.item.as_materialized_view().filter(|_| !self.is_serving) {
-            Some(former) => tidemark_sql::optimizer::optimize_dataflow(former.plan.clone(), &metadata.catalog),
+    /// Returns the optimized plan for the partition `view`, and a catalog with its inputs.
+    pub fn build_plan(&self, view: &View, metadata: &Metadata) -> (RelationExpr, Catalog) {
+        let mut catalog = metadata.catalog.extract_inputs(&self.item);
+        catalog.insert_items(Vec::from_iter(metadata.catalog.get_stored_item(self.item.id).cloned()));
+        let plan = match self.item.as_materialized_view().filter(|_| !self.is_serving) {
+            Some(former) => tidemark_sql::optimizer::optimize_dataflow(former.plan.clone(), &catalog),
             None => self.item.build_get().filter(view.build_range_filter(self.item.get_columns().len())),
-        }
+        };
+        (plan, catalog)
     }
 }
 

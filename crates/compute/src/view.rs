@@ -91,14 +91,13 @@ pub(crate) struct View {
 
 impl View {
     pub fn new(worker: Arc<Worker>, partition: PartitionId, item: Arc<Item>, metadata: &Metadata) -> Arc<Self> {
-        let inputs = item.as_materialized_view().into_iter().flat_map(|view| view.plan.list_collections());
         let generation = metadata.get_generation(partition).cloned();
         let staged = generation
             .as_ref()
             .filter(|generation| generation.is_staged())
             .and(metadata.catalog.get_staged_view(item.id));
         let catalog =
-            staged.map_or_else(|| metadata.catalog.extract_items(inputs), |staged| staged.build_input_catalog());
+            staged.map_or_else(|| metadata.catalog.extract_inputs(&item), |staged| staged.build_input_catalog());
         Arc::new_cyclic(|weak_self| Self {
             weak_self: weak_self.clone(),
             worker,

@@ -121,7 +121,7 @@ impl GenerationPolicy {
         self.plans.start_review(review.now_ms);
         self.stage_bytes = None;
         self.views.retain(|view, _| metadata.catalog.get_item(*view).is_some());
-        let dropped = metadata.layouts.keys().filter(|view| metadata.catalog.get_item(**view).is_none());
+        let dropped = metadata.layouts.keys().filter(|view| metadata.catalog.get_stored_item(**view).is_none());
         let mut changes: Vec<_> = dropped.map(|view| MetadataChange::ChangeLayout(*view, LayoutChange::Drop)).collect();
         let (mut repartitions, mut last_generation) = (Vec::new(), metadata.last_generation);
         for item in metadata.catalog.list_items() {

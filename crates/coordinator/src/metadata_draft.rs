@@ -70,7 +70,7 @@ impl MetadataDraft {
         if dependencies.operations.is_empty() {
             return Ok(());
         }
-        self.try_push_change(MetadataChange::Catalog(dependencies.operations.clone()))
+        self.try_push_change(MetadataChange::Ddl(dependencies.operations.clone()))
     }
 
     /// Adds the changes of `request`. `reset_witnesses` builds the one that depends on the nodes' reports.
@@ -81,7 +81,7 @@ impl MetadataDraft {
     ) -> SqlResult<()> {
         match request {
             ChangeRequest::Register(registration) => self.register_node(registration),
-            ChangeRequest::ExecuteDdl(operations) => self.try_push_change(MetadataChange::Catalog(operations)),
+            ChangeRequest::ExecuteDdl(operations) => self.try_push_change(MetadataChange::Ddl(operations)),
             ChangeRequest::RecordLostCut { name, seen } => {
                 tracing::error!(node = name, "an ingest worker has stopped because {}", LostCuts { seen });
                 let node = NodeDescriptor { lost_cut: Some(seen), ..self.require_node(&name)?.clone() };

@@ -8,6 +8,7 @@ use tidemark_catalog::metadata::{
 use tidemark_protocol::control::LogStatus;
 use tidemark_protocol::history::ArchiveStatus;
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, Timestamp};
+use tidemark_timeline::{CollectionGraph, sort_by_dependencies};
 
 use crate::placement::is_up;
 use crate::state::State;
@@ -125,8 +126,9 @@ impl NodeMonitor {
         }
         let is_full =
             |node| is_up(metadata, node) && self.nodes.get(&node).is_some_and(|record| record.is_history_full);
-        let tables = metadata.catalog.list_base_tables(collection).into_iter();
-        tables.flat_map(|table| metadata.list_partitions(table)).any(|partition| {
+        let inputs = sort_by_dependencies([collection], |id| metadata.list_inputs(id)).into_iter();
+        let partitions = inputs.flat_map(|input| metadata.list_partitions(input));
+        partitions.filter(|partition| metadata.get_log(*partition).is_some()).any(|partition| {
             let replicas = metadata.get_replicas(partition);
             replicas.iter().copied().any(is_full)
                 && !has_majority(replicas, |node| is_up(metadata, node) && !is_full(node))

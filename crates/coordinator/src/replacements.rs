@@ -15,7 +15,7 @@ use crate::generations::{Review, needs_one_output};
 use crate::placement::WorkerHealth;
 
 pub(crate) fn build_staging_change(operation: StagingOp) -> MetadataChange {
-    MetadataChange::Catalog(vec![CatalogOp::Staging(operation)])
+    MetadataChange::Ddl(vec![CatalogOp::Staging(operation)])
 }
 
 /// Returns the switches that this cut's DDL requires, and removes the staged and former definitions that nobody needs.
@@ -50,7 +50,10 @@ fn list_layout_changes(
     last_generation: &mut u32,
 ) -> Vec<LayoutChange> {
     let catalog = &metadata.catalog;
-    let Some(item) = catalog.get_item(view) else { return Vec::new() };
+    let Some(item) = catalog.get_item(view) else {
+        // A dropped input keeps only the generations that have its rows.
+        return Vec::from_iter(layout.get_pending().map(|_| LayoutChange::Cancel));
+    };
     let token = layout.get_pending().and_then(|pending| pending.staging_token);
     let staged = catalog.get_staged_view(view).filter(|staged| Some(staged.token) == token);
     if layout.get_current().valid_from >= Some(item.revision.defined_at) {

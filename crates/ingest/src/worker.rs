@@ -130,7 +130,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
 
 /// Lists the table partitions of `log` with their definitions.
 pub fn list_tables(metadata: &Metadata, log: LogId) -> impl Iterator<Item = (PartitionId, &Item)> {
-    let tables = metadata.catalog.list_items().filter(|item| item.as_table().is_some());
+    let tables = metadata.catalog.list_stored_items().filter(|item| item.as_table().is_some());
     tables.filter_map(move |item| {
         let mut partitions = metadata.list_partitions(item.id);
         Some((partitions.find(|&partition| metadata.get_log(partition) == Some(log))?, item.as_ref()))

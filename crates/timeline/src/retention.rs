@@ -258,8 +258,13 @@ fn derive_input_holds<'a>(holds: impl Iterator<Item = &'a Hold>, graph: &impl Co
     let roots = Vec::from_iter(pending.keys().map(|(collection, _)| *collection));
     let kinds = BTreeSet::from_iter(pending.keys().map(|(_, kind)| *kind));
     let sorted = crate::sort_by_dependencies(roots, |collection| graph.list_inputs(collection));
-    // Only an edge that closes a cycle leaves a hold for the second pass.
-    for &collection in sorted.iter().rev().chain(sorted.iter().rev()) {
+    // Only an edge that closes a cycle leaves a hold for the next pass, and a path without a cycle has each such edge once.
+    let (mut visited, mut pass_count) = (BTreeSet::new(), 1);
+    for &collection in &sorted {
+        pass_count += usize::from(graph.list_inputs(collection).any(|input| !visited.contains(&input)));
+        visited.insert(collection);
+    }
+    for &collection in std::iter::repeat_n(sorted.iter().rev(), pass_count).flatten() {
         for &kind in &kinds {
             let Some(since) = pending.remove(&(collection, kind)) else { continue };
             let input_since = since.saturating_sub(INPUT_MARGIN_MS);

@@ -52,6 +52,9 @@ struct EndedVersion {
     /// The bytes of all earlier versions, evicted ones included.
     byte_offset: u64,
     object: ObjectVersion,
+    /// Whether the change is known to have given no item or schema another owner, and no item another schema.
+    #[serde(default)]
+    keeps_owner_and_schema: bool,
 }
 
 /// A clone takes constant time, and an append or an eviction logarithmic time.
@@ -75,11 +78,16 @@ impl CatalogHistory {
         self.changed_at = self.changed_at.max(timestamp);
     }
 
-    pub(crate) fn append_version(&mut self, object: ObjectVersion, timestamp: Timestamp) {
+    fn append_version(&mut self, object: ObjectVersion, keeps_owner_and_schema: bool, timestamp: Timestamp) {
         self.advance_to(timestamp);
         let byte_offset = self.next_byte_offset;
         self.next_byte_offset += count_message_bytes(&object) as u64 + VERSION_OVERHEAD_BYTES;
-        self.versions.push_back(Arc::new(EndedVersion { to: self.changed_at, byte_offset, object }));
+        self.versions.push_back(Arc::new(EndedVersion {
+            to: self.changed_at,
+            byte_offset,
+            object,
+            keeps_owner_and_schema,
+        }));
         while self.count_bytes_before(self.versions.len()) > MAX_HISTORY_BYTES {
             self.evict_versions(self.versions[0].to);
         }
@@ -93,7 +101,7 @@ impl CatalogHistory {
             assert!(self.since <= version.to, "a version ends at {}, before the since {}", version.to, self.since);
             self.versions.pop_front();
             self.since = version.to;
-            self.tombstones.record_eviction(&version.object, version.to);
+            self.tombstones.record_eviction(&version);
         }
     }
 
@@ -126,7 +134,7 @@ impl CatalogHistory {
                 restore::set_id_offset(Arc::make_mut(item), id_offset);
             }
             if !matches!(object, ObjectVersion::Cluster(..)) {
-                translated.append_version(object, version.to);
+                translated.append_version(object, version.keeps_owner_and_schema, version.to);
             }
         }
         translated.tombstones.insert_tombstone(Tombstone::SystemRelations, timestamp);
@@ -274,7 +282,18 @@ impl Catalog {
         if let ObjectVersion::Role(_, Some(role)) = &mut ended {
             Arc::make_mut(role).password_verifier = None;
         }
-        self.history.append_version(ended, timestamp);
+        let keeps_owner_and_schema = self.has_owner_and_schema_of(&ended);
+        self.history.append_version(ended, keeps_owner_and_schema, timestamp);
+    }
+
+    /// Returns false if the object of the `ended` version still exists, and has another owner or schema.
+    fn has_owner_and_schema_of(&self, ended: &ObjectVersion) -> bool {
+        match ended {
+            ObjectVersion::Item(id, Some(old)) => self.get_item(*id).is_none_or(|new| new.owner == old.owner),
+            ObjectVersion::Name(id, name, _) => self.get_item(*id).is_none_or(|new| new.name.schema == name.schema),
+            ObjectVersion::Schema(name, Some(old)) => self.get_schema(name).is_none_or(|new| new.owner == old.owner),
+            _ => true,
+        }
     }
 
     /// Installs `object`, and returns the version that it replaces. Its schema, or the target of its grant, must exist.

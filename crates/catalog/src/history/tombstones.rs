@@ -6,7 +6,7 @@
 
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 
-use super::ObjectVersion;
+use super::{EndedVersion, ObjectVersion};
 use crate::*;
 
 /// Above this number, the oldest tombstones are merged until half as many remain.
@@ -58,21 +58,26 @@ impl Tombstone {
 pub(super) struct Tombstones(OrdMap<Tombstone, Timestamp>);
 
 impl Tombstones {
-    /// Records that `object`, which was in effect before `timestamp`, is evicted.
-    pub(super) fn record_eviction(&mut self, object: &ObjectVersion, timestamp: Timestamp) {
-        let (tombstone, may_be_revocation) = match object {
-            ObjectVersion::Item(_, item) => (item.as_ref().map(|item| Tombstone::Name(item.name.clone())), false),
-            ObjectVersion::Schema(name, _) => (Some(Tombstone::Schema(name.clone())), false),
+    /// Records that `version` is evicted.
+    pub(super) fn record_eviction(&mut self, version: &EndedVersion) {
+        let may_have_moved = !version.keeps_owner_and_schema;
+        let (tombstone, may_be_revocation) = match &version.object {
+            ObjectVersion::Item(_, item) => {
+                (item.as_ref().map(|item| Tombstone::Name(item.name.clone())), item.is_some() && may_have_moved)
+            }
+            ObjectVersion::Schema(name, schema) => {
+                (Some(Tombstone::Schema(name.clone())), schema.is_some() && may_have_moved)
+            }
             ObjectVersion::Grant(GrantTarget::Schema(name), grantee, privileges) => {
                 (Some(Tombstone::SchemaGrant(name.clone(), grantee.clone())), !privileges.is_empty())
             }
             ObjectVersion::Grant(GrantTarget::Item(_), _, privileges) => (None, !privileges.is_empty()),
             ObjectVersion::Role(name, role) => (Some(Tombstone::Role(name.clone())), role.is_some()),
-            ObjectVersion::Name(_, name, _) => (Some(Tombstone::Name(name.clone())), false),
+            ObjectVersion::Name(_, name, _) => (Some(Tombstone::Name(name.clone())), may_have_moved),
             ObjectVersion::Cluster(..) | ObjectVersion::Revision(..) => (None, false),
         };
         for tombstone in tombstone.into_iter().chain(may_be_revocation.then_some(Tombstone::Revocation)) {
-            self.insert_tombstone(tombstone, timestamp);
+            self.insert_tombstone(tombstone, version.to);
         }
     }
 
@@ -185,22 +190,32 @@ impl Uncertainty<'_> {
             CatalogCondition::SearchableSchema { user, schema, .. } => (self.is_schema_unknown(user, schema)
                 || self.is_access_unknown(user, schema))
             .then(|| format!("it is unknown whether schema {schema} was then in the search path")),
-            // An earlier definition needs the grants of its time, unless the role may read everything that it can show.
-            CatalogCondition::ItemPrivilege { user, id, .. } => {
-                let current = self.catalog.get_current();
-                let mut views = self.catalog.list_transitive_dependencies(*id).into_iter();
-                let view = views.find(|view| {
-                    view.as_table().is_none()
-                        && view.revision.defined_at > self.timestamp
-                        && ![&view.owner, READ_ALL_ROLE].iter().any(|role| current.has_ownership(user, role))
-                })?;
-                Some(format!("the privileges on the earlier definition of {} are not stored", view.name))
-            }
+            CatalogCondition::ItemPrivilege { user, id, .. } => self.describe_privileges(user, *id),
             CatalogCondition::SchemaOid { name, .. } => {
                 self.is_schema_unknown("", name).then(|| format!("it is unknown whether schema {name} existed then"))
             }
             _ => None,
         }
+    }
+
+    /// Returns why the role `user` is not known to have access to what the relation `id` showed then.
+    fn describe_privileges(&self, user: &str, id: CollectionId) -> Option<String> {
+        let current = self.catalog.get_current();
+        let mut views = self.catalog.list_transitive_dependencies(id);
+        views.retain(|view| view.as_table().is_none() && view.revision.defined_at > self.timestamp);
+        if views.is_empty() || current.has_ownership(user, READ_ALL_ROLE) {
+            return None;
+        }
+        // Another query needs the grants of its time, unless the role owns the view.
+        let needs_grants = |view: &&&Arc<Item>| {
+            let owner = &current.get_item(view.id).unwrap_or(view).owner;
+            view.get_query_timestamp() > self.timestamp && !current.has_ownership(user, owner)
+        };
+        if let Some(view) = views.iter().find(needs_grants) {
+            return Some(format!("the privileges on the earlier definition of {} are not stored", view.name));
+        }
+        let root = current.get_item(id).filter(|root| current.find_denied_until(root) > self.timestamp)?;
+        Some(format!("{} can then have read a relation from which the owner of a view may not select", root.name))
     }
 
     fn describe_creation(&self, item: &Item) -> Option<String> {
@@ -213,8 +228,11 @@ impl Uncertainty<'_> {
 
     /// Returns why `item` is not known to have had its definition and its first `used_column_count` columns.
     fn describe_definition(&self, item: &Item, used_column_count: usize) -> Option<String> {
-        if item.revision.defined_at > self.timestamp && item.as_materialized_view().is_none() {
-            return Some(format!("the definition of {} changed at {}", item.name, item.revision.defined_at));
+        // A materialized view has the rows of its earlier definitions, so only its columns matter.
+        let changed_at =
+            if item.as_materialized_view().is_some() { item.get_columns_timestamp() } else { item.revision.defined_at };
+        if changed_at > self.timestamp {
+            return Some(format!("the definition of {} changed at {changed_at}", item.name));
         }
         let Some(table) = item.as_table() else {
             // The since of a collection covers its creation.

@@ -176,6 +176,7 @@ mod tests {
             renamed_at: 0,
             comments: Default::default(),
             revision: Default::default(),
+            definition_summary: None,
             name: QualifiedName { schema: "public".into(), item: index.to_string() },
             created_at: 0,
             retention_start: 0,

@@ -522,7 +522,7 @@ impl ConsumerState {
     fn choose_replica(&mut self, index: usize, context: &CheckContext<'_>) -> Option<NodeId> {
         let Source { description: StreamSource { partition, .. }, refusals, .. } = &self.sources[index];
         let collection = partition.collection;
-        if context.routing.metadata.catalog.get_item(collection).is_none() {
+        if context.routing.metadata.catalog.get_stored_item(collection).is_none() {
             self.failure = Some(StreamError::Dropped { collection });
             return None;
         }
@@ -592,7 +592,7 @@ impl ConsumerState {
         let has_stalled = |node| source.refusals.iter().any(|(refuser, _)| *refuser == node);
         let better = candidates.min_by_key(|(rank, node)| (has_stalled(*node), *rank)).map(|(_, node)| node);
         let better = better.filter(|_| context.cluster.try_spend_fallback());
-        if better.is_some() || routing.metadata.catalog.get_item(partition.collection).is_none() {
+        if better.is_some() || routing.metadata.catalog.get_stored_item(partition.collection).is_none() {
             metrics::counter!("tidemark_stream_switches_total").increment(1);
             if is_stalled {
                 attempt.link.apply_timed_penalty();

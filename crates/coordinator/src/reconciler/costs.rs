@@ -93,7 +93,7 @@ impl CostModel<'_> {
     /// Estimates a replica of `log` on `target`, which is copied from one of `sources` or else read from its disk.
     pub(crate) fn estimate_log_replica(&self, log: LogId, sources: &[NodeId], target: NodeId) -> Demands {
         let (mut demands, mut live_bytes, mut history_bytes) = (Demands::new(), 0, 0);
-        let tables = self.metadata.catalog.list_items().filter(|item| item.as_table().is_some());
+        let tables = self.metadata.catalog.list_stored_items().filter(|item| item.as_table().is_some());
         let partitions = tables.flat_map(|table| self.metadata.list_partitions(table.id));
         for partition in partitions.filter(|partition| self.metadata.get_log(*partition) == Some(log)) {
             let size = self.loads.get_size(self.metadata, partition);

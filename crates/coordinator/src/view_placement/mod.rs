@@ -76,7 +76,7 @@ pub(crate) fn place_views(
         free_bytes,
     };
     let mut ranges_by_cluster = BTreeMap::<ClusterId, Vec<Range>>::new();
-    for item in metadata.catalog.list_items() {
+    for item in metadata.catalog.list_stored_items() {
         let Some(layout) = metadata.layouts.get(&item.id) else { continue };
         for generation in layout.list_generations() {
             let item = metadata.catalog.find_generation_definition(item.id, generation).map_or(item, |(_, item)| item);
@@ -92,8 +92,7 @@ pub(crate) fn place_views(
         }
     }
     for (cluster, ranges) in ranges_by_cluster {
-        let Some(cluster) = metadata.catalog.get_cluster(cluster) else { continue };
-        placer.place_cluster(&ranges, &ClusterWorkers::new(metadata, cluster), health, proposals);
+        placer.place_cluster(&ranges, &ClusterWorkers::for_cluster_id(metadata, cluster), health, proposals);
     }
     // Writers wait for the most expensive range, so its view is split first.
     repartitions.sort_by_cached_key(|Repartition { item, cause, .. }| {
@@ -114,7 +113,7 @@ pub(crate) fn build_hydration(
     generation: u32,
     (index, node): Replica,
 ) -> Option<Operation> {
-    let (item, layout) = (review.metadata.catalog.get_item(view)?, review.metadata.layouts.get(&view)?);
+    let (item, layout) = (review.metadata.catalog.get_stored_item(view)?, review.metadata.layouts.get(&view)?);
     let range = list_ranges(item, layout, layout.get_generation(generation)?, review.loads).into_iter().nth(index)?;
     let workers = ClusterWorkers::for_view(review.metadata, range.view)?;
     Some(range.build_operation(review.get_costs(), &workers, Cause::Hydration, &[node]))

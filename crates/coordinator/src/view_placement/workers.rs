@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidemark_catalog::metadata::{Metadata, NodeDescriptor, Role};
 use tidemark_catalog::{Cluster, MaterializedView};
-use tidemark_repr::NodeId;
+use tidemark_repr::{ClusterId, NodeId};
 use tidemark_timeline::Lane;
 
 use crate::placement::is_eligible;
@@ -31,6 +31,12 @@ impl ClusterWorkers {
         let replica_count = (cluster.replication_factor as usize).min(nodes.len().max(1));
         let has_zones = replica_count > 1 && metadata.spans_zones(&nodes);
         Self { has_lanes: replica_count > 1 && spans_lanes(metadata, &nodes), has_zones, nodes, replica_count }
+    }
+
+    /// The former definitions of a dropped cluster share all compute workers, with one replica.
+    pub(super) fn for_cluster_id(metadata: &Metadata, id: ClusterId) -> Self {
+        let dropped = Cluster { id, name: String::new(), replication_factor: 1 };
+        Self::new(metadata, metadata.catalog.get_cluster(id).unwrap_or(&dropped))
     }
 
     pub(crate) fn for_view(metadata: &Metadata, view: &MaterializedView) -> Option<Self> {

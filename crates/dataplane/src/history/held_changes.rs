@@ -39,7 +39,8 @@ pub(super) fn lacks_transaction_time(host: &HostState, replica: &Replica) -> boo
 
 /// Returns the time after which the holds need every change of the table `replica`.
 fn get_held_since(host: &HostState, replica: &Replica) -> Timestamp {
-    let created_at = host.cluster.get_metadata().catalog.get_item(replica.id.collection).map(|item| item.created_at);
+    let created_at =
+        host.cluster.get_metadata().catalog.get_stored_item(replica.id.collection).map(|item| item.created_at);
     host.cluster.compaction.borrow().get_partition_since(replica.id).max(created_at.unwrap_or(Timestamp::MAX))
 }
 

@@ -118,7 +118,7 @@ impl Supervisor {
     ) -> BTreeSet<LogId> {
         let (host, replicas, mut incomplete_logs) = (&self.host, self.host.replicas.load(), BTreeSet::new());
         let mut previous_tables = std::mem::take(&mut self.tables);
-        let tables = metadata.catalog.list_items().filter(|item| item.as_table().is_some());
+        let tables = metadata.catalog.list_stored_items().filter(|item| item.as_table().is_some());
         for partition in tables.flat_map(|item| metadata.list_partitions(item.id)) {
             let Some(log) = metadata.get_log(partition).filter(|log| logs.contains(log)) else { continue };
             let previous = previous_tables.remove(&partition);

@@ -86,7 +86,7 @@ fn find_file_retention(host: &HostState, partition: PartitionId) -> FileRetentio
         let first_snapshot = replica.snapshot_requests.expire_requests(&compaction);
         first_snapshot.map_or(since, |timestamp| since.min(timestamp.saturating_sub(1)))
     });
-    let is_dropped = metadata.catalog.get_item(partition.collection).is_none();
+    let is_dropped = metadata.catalog.get_stored_item(partition.collection).is_none();
     FileRetention {
         since: if is_dropped { Timestamp::MAX } else { since.unwrap_or(compaction.get_partition_since(partition)) },
         is_archive: false,

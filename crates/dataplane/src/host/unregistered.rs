@@ -47,7 +47,7 @@ impl PartitionHost {
         let catalog = host.cluster.get_metadata().catalog.clone();
         for replica in &replicas {
             // No file may cover the times before the creation, at which a restored archive can have rows.
-            let item = catalog.get_item(replica.id.collection);
+            let item = catalog.get_stored_item(replica.id.collection);
             replica.evict_changes(item.map_or(Timestamp::MAX, |item| item.created_at));
         }
         if !compact_replicas().is_above_budget() {

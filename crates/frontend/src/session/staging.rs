@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_catalog::{Catalog, CatalogOp, Item, STAGING_LEASE_MS, StagedView, StagingOp};
+use tidemark_catalog::{Catalog, CatalogOp, Item, STAGING_LEASE_MS, StagedView, StagingOp, changes_query};
 use tidemark_client::ControlClient;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
 
@@ -26,23 +26,27 @@ impl Staging {
     /// Returns the staging of the transaction with `operations`, if it replaces a materialized view and can commit now.
     pub fn plan_staging(control: &ControlClient, operations: &[CatalogOp], has_rows: bool) -> SqlResult<Option<Self>> {
         let committed = control.get_metadata().catalog.clone();
-        let replaced = operations.iter().filter_map(|operation| match operation {
-            CatalogOp::ReplaceDefinition { id, .. } => committed.get_item(*id).filter(|item| item.is_collection()),
-            _ => None,
-        });
-        let (mut views, mut next) = (BTreeSet::from_iter(replaced.map(|item| item.id)), Catalog::clone(&committed));
-        if views.is_empty() || next.apply_all(operations, 0).is_err() {
+        let mut next = Catalog::clone(&committed);
+        if next.apply_all(operations, 0).is_err() {
             return Ok(None);
         }
-        views.retain(|id| next.get_item(*id).is_some());
+        let replaced = next.list_redefined_items(&committed).filter(|(_, new)| new.as_materialized_view().is_some());
+        let views = BTreeSet::from_iter(replaced.map(|(_, new)| new.id));
+        if views.is_empty() {
+            return Ok(None);
+        }
+        let has_new_query =
+            |new: &&Arc<Item>| committed.get_item(new.id).is_none_or(|old| changes_query(old, new, operations));
         let (token, mut staged_views) = (rand::random(), Vec::new());
         for id in &views {
-            check_inputs_remain(committed.require_item(*id)?, &committed, &next)?;
+            check_cluster_remains(committed.require_item(*id)?, &committed, &next)?;
             let (item, inputs) = (next.require_item(*id)?, next.list_transitive_dependencies(*id));
             // No worker has an input that the transaction creates.
-            if list_inputs(item).all(|input| committed.get_item(input).is_some()) {
+            if item.list_plan_inputs().into_iter().all(|input| committed.get_item(input).is_some()) {
                 let has_final_inputs = !has_rows && inputs[1..].iter().all(|input| !views.contains(&input.id));
-                staged_views.push(StagedView::new(token, item, &next, has_final_inputs));
+                // The same query has the errors that the view has already.
+                let refuses_errors = has_final_inputs && inputs.iter().any(has_new_query);
+                staged_views.push(StagedView::new(token, item, &next, refuses_errors));
             }
         }
         Ok(Some(Self { control: control.clone(), token, views, staged_views }))
@@ -102,18 +106,11 @@ impl Drop for Staging {
     }
 }
 
-fn list_inputs(view: &Item) -> impl Iterator<Item = CollectionId> {
-    view.as_materialized_view().into_iter().flat_map(|view| view.plan.list_collections())
-}
-
-/// Fails if the catalog `next` lacks an input or the cluster of the replaced `view`, which needs them to reach the switch.
-fn check_inputs_remain(view: &Arc<Item>, committed: &Catalog, next: &Catalog) -> SqlResult<()> {
-    let input = list_inputs(view).find(|id| next.get_item(*id).is_none()).and_then(|id| committed.get_item(id));
-    let cluster = view.as_materialized_view().map(|view| view.cluster).filter(|id| next.get_cluster(*id).is_none());
-    let description = (input.map(|input| format!("{} {}", input.kind.get_type(), input.name)))
-        .or_else(|| Some(format!("cluster {}", committed.get_cluster(cluster?)?.name)));
-    description.map_or(Ok(()), |description| {
-        Err(tidemark_catalog::build_dependency_error(&description, view)
-            .with_hint("The replaced definition serves until the commit. Drop its inputs in a later transaction."))
+/// Fails if the catalog `next` lacks the cluster of the replaced `view`, which serves there until the switch.
+fn check_cluster_remains(view: &Item, committed: &Catalog, next: &Catalog) -> SqlResult<()> {
+    let dropped = view.as_materialized_view().map(|view| view.cluster).filter(|id| next.get_cluster(*id).is_none());
+    dropped.and_then(|id| committed.get_cluster(id)).map_or(Ok(()), |cluster| {
+        Err(tidemark_catalog::build_dependency_error(&format!("cluster {}", cluster.name), view)
+            .with_hint("The replaced definition serves until the commit. Drop its cluster in a later transaction."))
     })
 }

@@ -3,6 +3,7 @@
 mod archives;
 mod backups;
 mod damaged_spills;
+mod former_inputs;
 mod limits;
 mod replacements;
 mod replays;
@@ -14,7 +15,7 @@ mod view_limits;
 
 use std::path::PathBuf;
 
-use crate::common::{TestCluster, query_integer, query_rows, wait_until};
+use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until};
 use tokio_postgres::Client;
 
 /// Starts one node of each role, or as `flags` say, with a short default history.

@@ -3,6 +3,7 @@
 mod renames;
 mod replacements;
 mod result_copy;
+mod stalled_views;
 mod subscriber_plans;
 mod subscriber_privileges;
 

@@ -107,14 +107,14 @@ async fn a_failed_or_cancelled_replacement_leaves_the_old_view_serving() {
         format!("SET LOCAL statement_timeout = '500ms'; {REPLACE_LOADS} SELECT 0 AS dock, 0::bigint AS load");
     assert_eq!(query_error(&client, &cancelled).await.0, "57014");
     workers.iter().for_each(|node| node.send_signal(libc::SIGCONT));
-    query_rows(&client, "CREATE CLUSTER single (REPLICATION FACTOR 1)").await;
+    query_rows(&client, "CREATE CLUSTER single (REPLICATION FACTOR 1); CREATE CLUSTER other").await;
     query_rows(&client, "ALTER MATERIALIZED VIEW loads SET CLUSTER single").await;
     assert_eq!(query_rows(&client, "SELECT cluster FROM tidemark.objects WHERE name = 'loads'").await, ["single"]);
     for (sql, expected_code) in [
         (format!("{REPLACE_LOADS} SELECT dock, sum(weight / (id - 1)) AS load FROM scans GROUP BY dock"), "22012"),
         (format!("{REPLACE_LOADS} SELECT dock FROM scans"), "42P16"),
         (format!("{REPLACE_LOADS} SELECT * FROM heavy"), "42P17"),
-        (format!("{REPLACE_LOADS} SELECT 1 AS dock, 1::bigint AS load; DROP TABLE scans"), "2BP01"),
+        ("ALTER MATERIALIZED VIEW loads SET CLUSTER other; DROP CLUSTER single".to_owned(), "2BP01"),
         ("CREATE OR REPLACE VIEW heavy AS SELECT * FROM loads WHERE random() < 0.5".to_owned(), "0A000"),
     ] {
         assert_eq!(query_error(&client, &sql).await.0, expected_code, "{sql}");

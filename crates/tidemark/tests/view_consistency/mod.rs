@@ -4,6 +4,7 @@ mod catalog_history;
 mod changed_meanings;
 mod changed_plans;
 mod definition_times;
+mod earlier_definitions;
 mod historical_catalogs;
 mod lagging_views;
 mod own_writes;

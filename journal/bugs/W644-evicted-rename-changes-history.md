@@ -1,0 +1,13 @@
+# W644: after an eviction, AS OF returns another column of a view
+
+**Found by** a test of schema changes.
+
+**How it showed.** Two renames exchanged column names. After 8 MiB of later DDL, `SELECT total ... AS OF t` gave 20 instead of 10, and a resume missed a change. A widened `real` printed other digits.
+
+**Cause.** The check of evicted definitions exempted materialized views, because their archives have the rows. It ignored that their existing columns can change.
+
+**Fix.** The view's [summary](D607-dropped-former-input-blocks-history.md) has the last time at which a column changed. Evicted times before it give 72000, for reads and resumes.
+
+**Test.** `view_consistency/earlier_definitions.rs`, `an_evicted_definition_with_other_columns_is_refused`.
+
+**Cost.** Those times are refused for all columns of the view.
