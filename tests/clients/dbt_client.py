@@ -51,9 +51,52 @@ def write_project(directory, info):
         write_model(directory, name, config, query)
 
 
+def run_dbt(directory, *arguments, expected_error=None):
+    result = subprocess.run(["dbt", *arguments, "--quiet"], cwd=directory, capture_output=True, text=True)
+    output = " ".join((result.stdout + result.stderr).split())
+    assert (result.returncode == 0) == (expected_error is None), (arguments, output)
+    assert (expected_error or "") in output, (arguments, output)
+
+
+def check_retained_history(directory, connection):
+    """No change of the project drops `loads`, which has retained history."""
+    timestamp = connection.execute("SELECT mz_now()::bigint FROM loads").fetchall()[0][0]
+    expected = connection.execute("SELECT * FROM loads ORDER BY depot").fetchall()
+    run_dbt(directory, "build", "--full-refresh", expected_error="retained history of analytics.loads")
+    for materialization in ["'live_materialized_view'", "'view'"]:
+        write_model(directory, "heavy", materialization, MODELS["heavy"][1])
+        run_dbt(directory, "run", "-s", "heavy", expected_error="retained history of analytics.loads")
+    write_model(directory, "heavy", *MODELS["heavy"])
+    assert connection.execute(f"SELECT * FROM loads ORDER BY depot AS OF {timestamp}").fetchall() == expected
+
+
+def check_model_options(directory, connection):
+    """The live materializations apply `sql_header` and contracts, and materialized views lose unlisted grants."""
+    header = "sql_header=\"SET TIME ZONE 'America/Chicago';\""
+    query = "select extract(epoch from timestamptz '1970-01-01 00:00')::int as seconds"
+    write_model(directory, "zoned", f"'live_view', {header}", query)
+    contract = {"name": "contracted", "config": {"contract": {"enforced": True}}}
+    contract["columns"] = [{"name": "id", "data_type": "integer"}]
+    (directory / "models/contract.yml").write_text(json.dumps({"version": 2, "models": [contract]}))
+    names = {"contracted": "'live_materialized_view'", "granted": "'materialized_view'"}
+    for grantees in [["viewer", "auditor", "public"], ["auditor"]]:
+        for name, materialization in names.items():
+            write_model(
+                directory, name, f"{materialization}, grants={{'select': {grantees}}}", f"select id from {SEED}"
+            )
+        run_dbt(directory, "run", "-s", "zoned", *names)
+        for name in names:
+            for role in ["viewer", "auditor"]:
+                privileges = connection.execute(f"SELECT has_table_privilege('{role}', '{name}', 'SELECT')").fetchall()
+                assert privileges == [(role in grantees,)], (name, role, grantees)
+    assert connection.execute("TABLE zoned").fetchall() == [(6 * 3600,)]
+    write_model(directory, "contracted", names["contracted"], f"select id, depot from {SEED}")
+    run_dbt(directory, "run", "-s", "contracted", expected_error="enforced contract")
+
+
 def main():
     connection = psycopg.connect(sys.argv[1], autocommit=True, options="-c search_path=analytics")
-    connection.execute("CREATE ROLE viewer")
+    connection.execute("CREATE ROLE viewer; CREATE ROLE auditor")
     with tempfile.TemporaryDirectory() as directory_name, psycopg.connect(sys.argv[1]) as subscriber:
         directory = Path(directory_name)
         write_project(directory, connection.info)
@@ -66,6 +109,8 @@ def main():
         connection.execute("INSERT INTO parcels VALUES (4, 'cph', 1)")
         subprocess.run(["dbt", "run", "--quiet"], cwd=directory, check=True, stdout=sys.stderr)
         assert sorted(row[1:] for row in subscriber.execute("FETCH 2 changes")) == [(-1, 35), (1, 70)]
+        check_retained_history(directory, connection)
+        check_model_options(directory, connection)
     replaced = connection.execute("SELECT name FROM tidemark.objects WHERE replaced_at IS NOT NULL").fetchall()
     assert replaced == [("loads",)], replaced
     for name in ["as_view", "as_table", "as_materialized"]:

@@ -13,8 +13,14 @@
   {% set relation = this.incorporate(type=relation_type) %}
   {{ run_hooks(pre_hooks, inside_transaction=False) }}
   {{ run_hooks(pre_hooks, inside_transaction=True) }}
+  {% if config.get('contract').enforced %}
+    {% do get_assert_columns_equivalent(sql) %}
+  {% endif %}
   {% call statement('main') %}
+    {{ config.get('sql_header') or '' }}
     {% if existing is not none and existing.type != relation_type %}
+      {% set rows = tidemark.select_relation_rows(tidemark.list_retained_dependents(), existing.schema, existing.identifier) %}
+      {% do tidemark.check_no_retained_history(rows, 'Keep its materialization, or give the changed model another name.') %}
       drop {{ existing.type | replace('_', ' ') }} {{ existing }} cascade;
       {% do adapter.cache_dropped(existing) %}
     {% endif %}
@@ -24,6 +30,7 @@
   {% endcall %}
   {% if relation_type == 'materialized_view' %}
     {% do tidemark.synchronize_indexes(relation) %}
+    {% do tidemark.revoke_unlisted_grants(relation, config.get('grants')) %}
   {% endif %}
   {% do apply_grants(relation, config.get('grants'), should_revoke=True) %}
   {% do persist_docs(relation, model) %}
