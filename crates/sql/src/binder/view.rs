@@ -82,6 +82,13 @@ impl Binder<'_> {
                 self.append_dependent_changes(existing.id, &mut operations)?;
                 return Ok(Changes { operations, ..changes });
             }
+            if existing.get_retain_history_ms() > 0 {
+                compatibility.map_err(|error| {
+                    error
+                        .with_detail(format!("Other columns would discard the retained history of {name}."))
+                        .with_hint("Add new columns at the end, or drop the view first.")
+                })?;
+            }
             if !definition.is_materialized {
                 return Ok(Changes::from(CatalogOp::ReplaceView {
                     name,
