@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwapWeak;
 use parking_lot::Mutex;
-use tidemark_catalog::{Catalog, CatalogOp, CatalogReadSet, ItemKind};
+use tidemark_catalog::{Catalog, CatalogOp, CatalogReadSet, ItemKind, SystemReads};
 use tidemark_expr::ScalarExpr;
 use tidemark_query::{PreparedMutation, PreparedQuery};
 use tidemark_repr::memory::{MemoryKind, measure_retained_bytes};
@@ -264,6 +264,21 @@ impl Compiled {
     /// Returns whether a query reads at a timestamp. One that names an item may do so after a schema change.
     pub fn needs_timestamp(&self) -> bool {
         !self.dependencies.is_empty() || self.as_select().is_ok_and(|select| select.query.needs_timestamp())
+    }
+
+    /// Returns whether a query fixes the timestamp of its transaction, because it reads rows or shows the catalog. A driver's
+    /// lookup of types and the relations of running nodes are the same at every timestamp.
+    pub fn needs_snapshot(&self) -> bool {
+        self.needs_timestamp()
+            || match self.read_set.system_reads {
+                SystemReads::Schemas | SystemReads::Objects => true,
+                SystemReads::Types => false,
+                // The binder folds `to_regclass` and `SHOW CREATE` to constants.
+                SystemReads::Constant => {
+                    !self.read_set.is_empty()
+                        && self.as_select().is_ok_and(|select| select.query.get_system_relations().is_empty())
+                }
+            }
     }
 
     /// Returns whether the statement only writes rows that the client supplies.

@@ -171,7 +171,7 @@ impl Session {
             let mut failure = self.run_computation(|session| session.recompile_reads(reads, &snapshot.catalog)).await?;
             let valid_reads = &reads[..failure.as_ref().map_or(reads.len(), |(index, _)| *index)];
             // A new plan can read other kinds of relations than the first one. The next iteration pins a snapshot.
-            if self.transaction.snapshot.is_none() && valid_reads.iter().any(|read| read.get_plan().needs_timestamp()) {
+            if self.transaction.snapshot.is_none() && valid_reads.iter().any(|read| read.get_plan().needs_snapshot()) {
                 continue;
             }
             if valid_reads.iter().any(|read| self.is_newer_than_snapshot(read.get_plan(), &snapshot)) {

@@ -204,7 +204,7 @@ impl Session {
         }
         let compiled = self.run_computation(|session| session.resolve_plan(prepared, &snapshot.catalog)).await??;
         match compiled.get_row_source() {
-            source if source.needs_timestamp() => self.select_read_snapshot(std::iter::once(source), false).await,
+            source if source.needs_snapshot() => self.select_read_snapshot(std::iter::once(source), false).await,
             _ => Ok(snapshot),
         }
     }

@@ -181,7 +181,7 @@ impl Session {
             Box::pin(self.pin_aligned_snapshot(timestamp)).await?;
         }
         if !plans.clone().any(Compiled::needs_timestamp) {
-            // Such queries pin no time, and raise the floor only to the DDL that they observe.
+            // Such queries show the current catalog also in a stale mode, so they raise the floor to the DDL that they observe.
             let catalog = match self.find_catalog() {
                 Some(catalog) => catalog.clone(),
                 None if plans.clone().all(Compiled::is_constant) => {
@@ -190,12 +190,14 @@ impl Session {
                 None => Box::pin(self.ask_oracle()).await?.catalog,
             };
             if self.transaction.snapshot.is_none() && self.transaction.pending_ddl.is_none() {
-                for plan in plans.filter(|plan| !plan.is_constant()) {
+                for plan in plans.clone().filter(|plan| !plan.is_constant()) {
                     self.timeline.raise_floor(plan.read_set.find_last_change(&catalog));
                 }
             }
-            let timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
-            return Ok(StatementSnapshot { timestamp, catalog });
+            if !plans.clone().any(Compiled::needs_snapshot) {
+                let timestamp = self.transaction.snapshot.as_ref().map_or(0, |snapshot| snapshot.timestamp);
+                return Ok(StatementSnapshot { timestamp, catalog });
+            }
         }
         if self.settings.isolation != Isolation::StrictSerializable {
             for plan in plans {

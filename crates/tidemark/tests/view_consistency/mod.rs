@@ -1,6 +1,7 @@
 //! Every way to read a materialized view gives the same rows or the same error.
 
 mod catalog_history;
+mod catalog_snapshots;
 mod changed_meanings;
 mod changed_plans;
 mod definition_times;
