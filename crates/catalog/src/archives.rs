@@ -3,8 +3,11 @@
 //! Each partition of a table has an archive on the replicas of its log. A view has one archive, whatever its
 //! generations, on the replicas of the default log. An archive is named by its partition in generation 0.
 
+use std::ops::Range;
+
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, Stage, Timestamp};
 
+use crate::history::ObjectVersion;
 use crate::layout::Generation;
 use crate::metadata::Metadata;
 use crate::{Catalog, Item};
@@ -28,6 +31,34 @@ impl Catalog {
     pub fn is_unretained_gap(&self, collection: CollectionId, from: Timestamp, since: Timestamp) -> bool {
         self.get_item(collection).is_some_and(|item| since <= item.retention_start)
             || self.list_restore_intervals().iter().any(|interval| interval.start <= from + 1 && since <= interval.end)
+    }
+
+    /// Lists the parts of `times` that the archives of `collection` have kept, unless those times have expired.
+    pub fn list_retained_parts(&self, collection: CollectionId, times: Range<Timestamp>) -> Vec<Range<Timestamp>> {
+        let Some(item) = self.get_item(collection) else { return Vec::new() };
+        let mut lower = times.start.max(self.find_first_retained_timestamp(item));
+        let mut parts = Vec::new();
+        for load in self.list_restore_intervals() {
+            parts.push(lower..load.start.min(times.end));
+            lower = lower.max(load.end);
+        }
+        parts.push(lower..times.end);
+        parts.retain(|part| !part.is_empty());
+        parts
+    }
+
+    /// Returns a time from which no earlier, shorter retention of `item` has let history expire. Before the catalog's own
+    /// history, such a retention is unknown, and so are the restores of early releases.
+    fn find_first_retained_timestamp(&self, item: &Item) -> Timestamp {
+        let expiries = self.list_ended_versions().filter_map(|(ended_at, version)| match version {
+            ObjectVersion::Item(id, Some(earlier)) if *id == item.id => {
+                Some(ended_at.saturating_sub(earlier.get_retain_history_ms()))
+                    .filter(|_| (1..item.get_retain_history_ms()).contains(&earlier.get_retain_history_ms()))
+            }
+            _ => None,
+        });
+        let starts = [self.get_first_timestamp(item), item.retention_start, self.get_history_since()];
+        expiries.chain(starts).fold(0, Ord::max)
     }
 }
 

@@ -146,8 +146,27 @@ impl HistoryClient {
 
     /// Returns the changes of at least one timestamp after `after`.
     pub async fn fetch_changes(&self, source: HistorySource, after: Timestamp) -> Result<Changes, Refusal> {
-        match self.call_source(source, HistoryOperation::ReadChanges(after)).await? {
-            HistoryReply::Changes(batches, upper) if upper > after + 1 => Ok(Changes { batches, upper }),
+        let (mut changes, mut cursor) = self.fetch_change_chunk(source, after, None).await?;
+        while cursor.is_some() {
+            let (chunk, next_cursor) = self.fetch_change_chunk(source, after, cursor).await?;
+            changes.batches.extend(chunk.batches);
+            (changes.upper, cursor) = (chunk.upper, next_cursor);
+        }
+        Ok(changes)
+    }
+
+    /// Returns the first chunk of [`Self::fetch_changes`], or that of `cursor`, with the cursor of the next chunk.
+    pub async fn fetch_change_chunk(
+        &self,
+        source: HistorySource,
+        after: Timestamp,
+        cursor: Option<u64>,
+    ) -> Result<(Changes, Option<u64>), Refusal> {
+        let operation = cursor.map_or(HistoryOperation::ReadChanges(after), HistoryOperation::ContinueScan);
+        match self.call_source(source, operation).await? {
+            HistoryReply::Changes(batches, upper, cursor) if cursor.is_some() || upper > after + 1 => {
+                Ok((Changes { batches, upper }, cursor))
+            }
             HistoryReply::Changes(..) => Err(Refusal::Unavailable),
             _ => Err(build_mismatch_error()),
         }

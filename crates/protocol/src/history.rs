@@ -71,7 +71,7 @@ pub enum HistoryOperation {
     ReadChanges(Timestamp),
     /// Returns the first `Rows` of a selection at a time.
     OpenScan(Timestamp, Selection),
-    /// Returns the next `Rows` of the scan with this cursor.
+    /// Returns the next `Rows` or `Changes` of this cursor.
     ContinueScan(u64),
     /// Appends to a file of an archive during a restore. The response is `Written`.
     WriteFile {
@@ -101,8 +101,9 @@ pub enum HistoryOperation {
 pub enum HistoryReply {
     /// `None` if the node has nothing after the requested time.
     Span(Option<HistorySpan>),
-    /// All updates after the requested time and below this upper.
-    Changes(Vec<UpdateBatch>, Timestamp),
+    /// The next updates after the requested time, which are now complete below this upper. With a cursor, further ones
+    /// follow, and these can end within the timestamp of the upper.
+    Changes(Vec<UpdateBatch>, Timestamp, Option<u64>),
     /// A part of a scan, with the cursor of the next one.
     Rows(UpdateBatch, Option<u64>),
     /// The cursor of an incomplete file.

@@ -27,6 +27,9 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(30);
 /// With less space for history, a table is copied as often as a view. Its log and two checkpoints each keep the unarchived
 /// changes, so those of a comparison interval can leave no room for the archive that would free them.
 const LOW_DISK_BYTES: u64 = 512 << 20;
+/// A refusal of a source is normal while it stops or compacts. Once refusals have prevented all progress for this long,
+/// each counts as a failure.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) fn build_status(host: &HostState, archive: PartitionId, is_complete: bool, is_full: bool) -> ArchiveStatus {
     let files = host.history.get_files(archive);
@@ -73,7 +76,7 @@ pub(super) async fn follow_archive(
         outage: None,
         is_new,
     };
-    let mut interval = COPY_INTERVAL;
+    let (mut interval, mut progress) = (COPY_INTERVAL, CopyProgress::default());
     loop {
         let missing_bytes = find_missing_bytes(&archiver.host.history);
         let is_comparison = archiver.copier.get_upper() == 0
@@ -90,8 +93,10 @@ pub(super) async fn follow_archive(
         }
         let lacks_space = result.as_ref().is_err_and(|error| error.downcast_ref().is_some_and(is_disk_full));
         is_full.store(lacks_space && !archiver.host.history.is_negligible(0), Ordering::Relaxed);
+        let is_stalled = progress.record_attempt(archiver.copier.get_upper(), result.is_ok());
         match result {
             Ok(()) => interval = COPY_INTERVAL,
+            Err(error) if is_stalled && error.is::<Refusal>() => report_copy_failure(archive, &error),
             Err(error) => record_copy_error(archive, &error, &mut interval),
         }
         let is_urgent = interval.get_delay() == COPY_INTERVAL.get_delay()
@@ -125,9 +130,32 @@ pub(super) async fn wait_for_next_copy(directory: &HistoryDirectory, delay: Dura
 /// Reports `error` and lengthens `interval`, unless the source has stopped or compacted and another will be chosen.
 pub(super) fn record_copy_error(partition: PartitionId, error: &anyhow::Error, interval: &mut Backoff) {
     if !matches!(error.downcast_ref(), Some(Refusal::Unavailable | Refusal::Compacted { .. })) {
-        metrics::counter!("tidemark_history_write_failures_total").increment(1);
-        tracing::warn!(collection = %partition.collection, "cannot archive retained history: {error:#}");
+        report_copy_failure(partition, error);
         interval.record_failure();
+    }
+}
+
+fn report_copy_failure(partition: PartitionId, error: &anyhow::Error) {
+    metrics::counter!("tidemark_history_write_failures_total").increment(1);
+    tracing::warn!(collection = %partition.collection, "cannot archive retained history: {error:#}");
+}
+
+/// Detects an archive whose attempts keep failing at one upper.
+#[derive(Default)]
+pub(super) struct CopyProgress {
+    upper: Timestamp,
+    /// The end of the first failed attempt at `upper`.
+    failed_at: Option<Instant>,
+}
+
+impl CopyProgress {
+    /// Returns whether the attempts have failed at `upper` for [`STALL_TIMEOUT`]. A success without progress changes
+    /// nothing, because the archive of a table skips most attempts.
+    pub(super) fn record_attempt(&mut self, upper: Timestamp, is_success: bool) -> bool {
+        if upper != self.upper {
+            *self = Self { upper, failed_at: None };
+        }
+        !is_success && self.failed_at.get_or_insert_with(Instant::now).elapsed() >= STALL_TIMEOUT
     }
 }
 

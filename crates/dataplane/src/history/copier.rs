@@ -12,11 +12,10 @@ use tidemark_protocol::history::{Extent, HistorySpan};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{Diff, NodeId, PartitionId, Timestamp, UpdateBatch, work};
 use tidemark_runtime::pool::{self, Priority};
-use tidemark_store::Changes;
 
-use super::directory::{PartReader, count_batch_bytes};
+use super::directory::PartReader;
 use super::gap_proof::find_earlier_span;
-use super::{FilePurpose, HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile};
+use super::{FilePurpose, HistoryDirectory, HistoryFile};
 
 /// What the nodes that are up have from some time onwards.
 #[derive(Default)]
@@ -78,6 +77,21 @@ impl ArchiveCopier {
         let first_timestamp = catalog.get_item(collection).map_or(0, |item| catalog.get_first_timestamp(item));
         let hold = cluster.compaction.borrow().find_hold(tidemark_timeline::HoldKind::Retention, collection);
         catalog.round_archive_since(collection, hold.unwrap_or(0)).max(first_timestamp)
+    }
+
+    /// Lists the retained times below the upper at which the directory has neither rows nor an error.
+    pub fn list_gaps(&self) -> Vec<Range<Timestamp>> {
+        let (files, catalog) =
+            (self.directory.get_files(self.archive), self.client.get_cluster().get_metadata().catalog.clone());
+        let (mut gaps, since) = (Vec::new(), self.get_required_since());
+        // A restore brings history from before the creation of its relation, but with no known start.
+        let mut lower = catalog.get_item(self.archive.collection).map_or(0, |item| item.created_at).max(since);
+        for interval in files.list_intervals() {
+            gaps.extend(catalog.list_retained_parts(self.archive.collection, lower..interval.start));
+            lower = since.max(interval.end);
+        }
+        gaps.retain(|gap| !files.has_errors_throughout(gap));
+        gaps
     }
 
     /// Copies what other nodes have of `times`. Returns false if another copy of the archive may have more of them.
@@ -222,11 +236,9 @@ impl ArchiveCopier {
             self.copy_snapshot(source, since).await?;
         }
         *position = Some((source, since));
-        let changes = fetch_file_changes(&self.client, source, since, upper).await?;
-        let last_timestamp = changes.upper - 1;
-        if last_timestamp > since {
-            self.directory.write_changes(self.archive, since, changes, FilePurpose::RetainedChanges).await?;
-        }
+        let purpose = FilePurpose::RetainedChanges;
+        let last_timestamp =
+            self.directory.copy_changes(&self.client, source, self.archive, (since, upper), purpose).await?;
         *position = Some((source, last_timestamp));
         Ok(last_timestamp)
     }
@@ -278,23 +290,6 @@ pub async fn compute_checksum(batches: Vec<UpdateBatch>) -> u64 {
         batches.map(compute_batch_checksum).fold(0, u64::wrapping_add)
     };
     pool::run_job(Priority::Background, sum_hashes).await
-}
-
-/// Returns the changes of `source` after `since` and below `upper`, as far as they fit one file.
-pub(super) async fn fetch_file_changes(
-    client: &HistoryClient,
-    source: HistorySource,
-    since: Timestamp,
-    upper: Timestamp,
-) -> Result<Changes, Refusal> {
-    let (mut changes, mut byte_count) = (Changes { batches: Vec::new(), upper: since + 1 }, 0);
-    while changes.upper < upper && byte_count < HISTORY_FILE_BYTES as u64 {
-        let next = client.fetch_changes(source, changes.upper - 1).await?;
-        byte_count += count_batch_bytes(&next.batches);
-        changes.batches.extend(next.batches.into_iter().filter(|batch| batch.timestamp < upper));
-        changes.upper = next.upper.min(upper);
-    }
-    Ok(changes)
 }
 
 /// Adds the updates of `file` to the archive `target`.

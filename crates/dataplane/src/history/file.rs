@@ -1,8 +1,10 @@
 //! The format of a history file. All functions block.
 //!
 //! A file is a sequence of blocks, a footer that lists them, and a trailer with the footer's length and CRC-32 and the
-//! format version. Blocks and footer are MessagePack with named fields. No block of changes divides a timestamp.
+//! format version. Blocks and footer are MessagePack with named fields. A block divides a timestamp only if that
+//! exceeds [`CHUNK_BYTES`], or if it was written in several calls.
 
+use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -15,6 +17,8 @@ use tidemark_protocol::history::Extent;
 use tidemark_repr::{CollectionId, Diff, PartitionId, RowBatch, SqlError, Timestamp, UpdateBatch};
 use tidemark_runtime::fs::{self, File, NamedTempFile};
 use tidemark_store::Changes;
+
+use super::chunks::{CHUNK_BYTES, split_chunk};
 
 const FORMAT_VERSION: u32 = 2;
 const TRAILER_BYTES: u64 = 12;
@@ -44,6 +48,9 @@ struct BlockEntry {
     length: u32,
     checksum: u32,
     first_timestamp: u64,
+    /// Whether the previous block ends with updates at `first_timestamp`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_continuation: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,6 +106,8 @@ pub(super) struct FileWriter {
     blocks: Vec<BlockEntry>,
     pending_batches: Vec<StoredBatch>,
     pending_bytes: usize,
+    /// The last timestamp in `blocks`.
+    last_timestamp: Option<Timestamp>,
 }
 
 impl FileWriter {
@@ -112,6 +121,7 @@ impl FileWriter {
             blocks: Vec::new(),
             pending_batches: Vec::new(),
             pending_bytes: 0,
+            last_timestamp: None,
         })
     }
 
@@ -119,11 +129,13 @@ impl FileWriter {
         self.length
     }
 
-    /// Appends `batches` as whole blocks. They are changes of whole timestamps in order, or a part of a snapshot.
+    /// Appends `batches` as whole blocks. They are changes in timestamp order, or a part of a snapshot.
     pub fn write_batches(&mut self, batches: Vec<UpdateBatch>) -> io::Result<()> {
-        for batch in batches {
+        let mut batches = VecDeque::from(batches);
+        let chunks = std::iter::from_fn(|| Some(split_chunk(&mut batches)).filter(|chunk| !chunk.is_empty()));
+        for batch in chunks.flatten() {
             let is_later = self.pending_batches.last().is_some_and(|last| last.timestamp < batch.timestamp);
-            if is_later && self.pending_bytes >= BLOCK_BYTES {
+            if self.pending_bytes >= if is_later { BLOCK_BYTES } else { CHUNK_BYTES } {
                 self.write_block()?;
             }
             self.pending_bytes += batch.get_byte_size();
@@ -138,7 +150,9 @@ impl FileWriter {
         let Some(first) = batches.first() else { return Ok(()) };
         let offset = self.length;
         let (length, checksum) = self.write_value(&batches)?;
-        self.blocks.push(BlockEntry { offset, length, checksum, first_timestamp: first.timestamp });
+        let is_continuation = self.last_timestamp == Some(first.timestamp);
+        self.blocks.push(BlockEntry { offset, length, checksum, first_timestamp: first.timestamp, is_continuation });
+        self.last_timestamp = batches.last().map(|batch| batch.timestamp);
         self.pending_bytes = 0;
         if self.is_durable && self.length - self.synced_length >= SYNC_INTERVAL_BYTES {
             self.file.as_file().sync_data()?;
@@ -180,6 +194,8 @@ pub(super) struct FileReader {
     file: File,
     blocks: std::vec::IntoIter<BlockEntry>,
     times: Range<Timestamp>,
+    /// The updates of the last block that exceed a chunk.
+    pending_batches: VecDeque<UpdateBatch>,
     is_exhausted: bool,
 }
 
@@ -194,10 +210,12 @@ impl FileReader {
         }
         if !extent.is_snapshot() {
             blocks.retain(|block| block.first_timestamp < times.end);
-            let earlier_count = blocks.partition_point(|block| block.first_timestamp <= times.start);
+            // The block before a continuation has updates of its first timestamp too.
+            let earlier_count =
+                blocks.partition_point(|block| (block.first_timestamp, block.is_continuation) <= (times.start, false));
             blocks.drain(..earlier_count.saturating_sub(1));
         }
-        Ok(Self { file, blocks: blocks.into_iter(), times, is_exhausted: false })
+        Ok(Self { file, blocks: blocks.into_iter(), times, pending_batches: VecDeque::new(), is_exhausted: false })
     }
 
     /// Returns whether [`Self::read_block`] has returned the last block.
@@ -205,23 +223,28 @@ impl FileReader {
         self.is_exhausted
     }
 
-    /// Returns the next updates, which may be none.
+    /// Returns the next chunk of updates, which may be empty. Its `upper` is the first time that may be incomplete.
     pub fn read_block(&mut self) -> io::Result<Changes> {
-        let stored: Vec<StoredBatch> = match self.blocks.next() {
-            Some(block) => read_value(&self.file, block.offset, block.length, block.checksum)?,
-            None => Vec::new(),
-        };
-        let selected = stored.into_iter().filter(|batch| self.times.contains(&batch.timestamp));
-        let load_batch = |StoredBatch { timestamp, rows, errors }| UpdateBatch {
-            timestamp,
-            rows: RowBatch::from_parts(rows),
-            errors,
-        };
-        let next_timestamp = self.blocks.as_slice().first().map(|block| block.first_timestamp);
-        let changes =
-            Changes { batches: selected.map(load_batch).collect(), upper: next_timestamp.unwrap_or(self.times.end) };
+        if self.pending_batches.is_empty()
+            && let Some(block) = self.blocks.next()
+        {
+            let stored: Vec<StoredBatch> = read_value(&self.file, block.offset, block.length, block.checksum)?;
+            let selected = stored.into_iter().filter(|batch| self.times.contains(&batch.timestamp));
+            let load_batch = |StoredBatch { timestamp, rows, errors }| UpdateBatch {
+                timestamp,
+                rows: RowBatch::from_parts(rows),
+                errors,
+            };
+            self.pending_batches = selected.map(load_batch).collect();
+        }
+        let batches = split_chunk(&mut self.pending_batches);
+        let next_timestamp = (self.pending_batches.front().map(|batch| batch.timestamp)).or(self
+            .blocks
+            .as_slice()
+            .first()
+            .map(|block| block.first_timestamp));
         self.is_exhausted = next_timestamp.is_none();
-        Ok(changes)
+        Ok(Changes { batches, upper: next_timestamp.unwrap_or(self.times.end) })
     }
 }
 

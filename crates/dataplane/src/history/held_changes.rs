@@ -15,7 +15,6 @@ use tokio::sync::Semaphore;
 use super::FilePurpose;
 use super::archiver::{COPY_INTERVAL, find_missing_bytes, record_copy_error, wait_for_next_copy};
 use super::completeness::{Completeness, Peers};
-use super::copier::fetch_file_changes;
 use crate::host::{HostState, Replica};
 
 /// A hold that moves with the clock overtakes a copy that starts at it. This much later, there is time for a request.
@@ -127,12 +126,9 @@ async fn copy_changes_after(
         is_complete &= is_conclusive || best.is_some_and(|(since, _)| since == cursor);
         cursor = match best.filter(|(since, _)| *since < own_since) {
             Some((since, source)) => {
-                let changes = fetch_file_changes(client, source, since, own_since + 1).await?;
-                let last_timestamp = changes.upper - 1;
                 let is_retained = lacks_unarchived_changes(host, replica);
                 let purpose = if is_retained { FilePurpose::RetainedChanges } else { FilePurpose::Spill };
-                host.history.write_changes(replica.id, since, changes, purpose).await?;
-                last_timestamp
+                host.history.copy_changes(client, source, replica.id, (since, own_since + 1), purpose).await?
             }
             None => own_since,
         };

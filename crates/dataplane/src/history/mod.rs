@@ -18,6 +18,7 @@
 //! has lost a file reports no span until it has replayed those times.
 
 mod archiver;
+mod chunks;
 mod completeness;
 mod copier;
 mod directory;

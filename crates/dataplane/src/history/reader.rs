@@ -10,6 +10,7 @@ use tidemark_runtime::pool::{self, Priority};
 use tidemark_store::{Changes, Partition, Scan, Selection};
 use tokio::sync::Semaphore;
 
+use super::chunks::ChangeReader;
 use super::file_set::{FilePart, FileSet, count_part_bytes};
 use crate::host::{HostState, Replica};
 
@@ -174,7 +175,10 @@ impl HostState {
         limit_bytes: usize,
     ) -> Result<Changes, Refusal> {
         self.check_restore_ended(replica.id, after).await?;
-        let local_result = self.read_local_changes(replica.id, Some(replica), after, limit_bytes).await;
+        let local_result = match self.open_local_changes(replica.id, Some(replica), after, limit_bytes) {
+            Ok(reader) => reader.read_to_end().await.map_err(|_| Refusal::Unavailable),
+            Err(refusal) => Err(refusal),
+        };
         let fetch_changes = |source| self.history_client.fetch_changes(source, after);
         let read_archive = |since| self.ask_archivers(replica.id, since, fetch_changes);
         self.fall_back_to_archive(replica, after, local_result, read_archive).await
@@ -263,21 +267,21 @@ impl HostState {
     }
 
     /// Like [`Self::read_changes`], from what this worker has of `partition`.
-    pub(super) async fn read_local_changes(
+    pub(super) fn open_local_changes(
         &self,
         partition: PartitionId,
         replica: Option<&Replica>,
         after: Timestamp,
         limit_bytes: usize,
-    ) -> Result<Changes, Refusal> {
+    ) -> Result<ChangeReader, Refusal> {
         let read_changelog = |replica: &Replica| replica.read_store(|store| store.get_changes(after, limit_bytes));
         let miss = match read_memory(replica, after, read_changelog)? {
-            Ok(changes) => return Ok(changes),
+            Ok(changes) => return Ok(ChangeReader::Memory(changes.batches.into(), changes.upper)),
             Err(miss) => miss,
         };
         let files = self.history.get_files(partition);
         let part = files.list_changes_from(after + 1).next().ok_or_else(|| build_refusal(&files, after, &miss))?;
         metrics::counter!("tidemark_history_reads_total", "source" => "changes").increment(1);
-        self.history.create_reader(vec![part]).read_block().await.ok().flatten().ok_or(Refusal::Unavailable)
+        Ok(ChangeReader::File(Box::new(self.history.create_reader(vec![part]))))
     }
 }

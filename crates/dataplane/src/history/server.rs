@@ -15,6 +15,7 @@ use tidemark_store::{Scan, Selection};
 use tokio::time::Instant;
 
 use super::FilePurpose;
+use super::chunks::ChangeReader;
 use super::directory::PartReader;
 use super::file::FileWriter;
 use super::file_set::FileSet;
@@ -29,6 +30,7 @@ enum Cursor {
     Scan(Box<Scan>, Timestamp),
     /// The updates of files with their sign, which precede the rows of the scan in a snapshot.
     Snapshot(Box<PartReader>, Diff, Box<Scan>, Timestamp),
+    Changes(ChangeReader),
     File(Box<FileWriter>),
 }
 
@@ -87,8 +89,7 @@ impl HistoryServer {
                 server.find_span(host, partition, replica, from).map(HistoryReply::Span)
             }
             HistoryOperation::ReadChanges(after) => {
-                let changes = host.read_local_changes(partition, replica, after, REPLY_BYTES).await?;
-                Ok(HistoryReply::Changes(changes.batches, changes.upper))
+                server.continue_changes(host.open_local_changes(partition, replica, after, REPLY_BYTES)?).await
             }
             HistoryOperation::OpenScan(timestamp, selection) => {
                 let scan = host.open_local_scan(partition, replica, timestamp, &selection).await?;
@@ -118,6 +119,7 @@ impl HistoryServer {
                 Cursor::Snapshot(reader, sign, scan, timestamp) => {
                     server.continue_snapshot(reader, sign, scan, timestamp).await
                 }
+                Cursor::Changes(reader) => server.continue_changes(reader).await,
                 Cursor::File(_) => Err(Refusal::Unavailable),
             },
             HistoryOperation::WriteFile { cursor, batches, extent } => {
@@ -180,6 +182,12 @@ impl HistoryServer {
         let upper = files.find_next_snapshot(since).map_or(interval.end, |timestamp| interval.end.min(timestamp + 1));
         let has_snapshot = files.find_contents(since).is_some_and(|parts| parts.len() == 1);
         Some(HistorySpan { since, upper, is_live: false, has_snapshot, process_nonce: self.process_nonce })
+    }
+
+    async fn continue_changes(&self, mut reader: ChangeReader) -> HistoryResponse {
+        let (chunk, is_last) = reader.read_chunk().await.map_err(|_| Refusal::Unavailable)?;
+        let cursor = if is_last { None } else { Some(self.insert_cursor(Cursor::Changes(reader))?) };
+        Ok(HistoryReply::Changes(chunk.batches, chunk.upper, cursor))
     }
 
     /// Consolidates the snapshot if the `ReadLimits` allow it. Otherwise it is streamed, and has the size of its files.
@@ -275,7 +283,7 @@ impl HistoryServer {
         metadata.catalog.check_restore_not_finished().map_err(Refusal::Failed)?;
         let writer = match cursor.map(|cursor| self.remove_cursor(cursor)).transpose()? {
             Some(Cursor::File(writer)) => Some(*writer),
-            Some(Cursor::Scan(..) | Cursor::Snapshot(..)) => return Err(Refusal::Unavailable),
+            Some(Cursor::Scan(..) | Cursor::Snapshot(..) | Cursor::Changes(_)) => return Err(Refusal::Unavailable),
             None => None,
         };
         let describe_error = |error| {

@@ -107,3 +107,13 @@ async fn a_verification_cannot_open_a_file_whose_deletion_has_started() {
     assert_eq!(tokio::join!(biased; directory.delete_obsolete_files(), count_readable_files).1, 1);
     assert_eq!(tidemark_runtime::fs::list_directory(path.path()).unwrap(), std::slice::from_ref(&open_file.path));
 }
+
+#[tokio::test(start_paused = true)]
+async fn failures_without_progress_count_as_a_stall() {
+    let mut progress = archiver::CopyProgress::default();
+    let attempts = [(10, false, false), (10, true, false), (10, false, true), (20, false, false), (20, false, false)];
+    for (upper, is_success, is_stalled) in attempts {
+        assert_eq!(progress.record_attempt(upper, is_success), is_stalled);
+        tokio::time::sleep(std::time::Duration::from_secs(31)).await;
+    }
+}

@@ -5,6 +5,7 @@ mod archives;
 mod fixture;
 mod idle_streams;
 mod lanes;
+mod large_timestamps;
 mod peeks;
 mod refusals;
 mod resends;

@@ -33,7 +33,7 @@ fn history_messages_keep_their_bytes() {
             has_snapshot: false,
             process_nonce: 4,
         })),
-        HistoryReply::Changes(vec![batch.clone()], 3),
+        HistoryReply::Changes(vec![batch.clone()], 3, Some(4)),
         HistoryReply::Rows(batch, Some(3)),
         HistoryReply::Written(Some(2)),
         HistoryReply::Intervals(vec![2..3, 5..7]),

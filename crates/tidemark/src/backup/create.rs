@@ -44,7 +44,8 @@ pub struct BackupOptions {
     /// The longest wait for one read.
     #[arg(long, default_value = "5min", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// Succeed although a view that lags or has stopped lacks retained history. The manifest lists what is missing.
+    /// Succeed although an archive has a gap, or a view that lags or has stopped lacks retained history. The manifest
+    /// lists what is missing.
     #[arg(long)]
     allow_missing_history: bool,
     #[command(flatten)]
@@ -78,6 +79,12 @@ pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
         manifest.count_bytes(),
         manifest.timestamp,
         directory.display()
+    );
+    // No retry fills a gap, so the backup is kept. An earlier one may be the last copy of those times.
+    ensure!(
+        manifest.missing_history.is_empty() || options.allow_missing_history,
+        "the deployment has lost retained history; the backup can be restored and lacks only those times; keep the \
+         earlier backups that have them, and pass --allow-missing-history until they expire"
     );
     Ok(())
 }

@@ -19,27 +19,33 @@ use super::format::Manifest;
 /// The attempts without progress take about 25 s in all, in which a view is rebuilt or a worker is declared down.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(20));
 
-/// The retained times of a view that a backup lacks.
-#[derive(Debug, Serialize, Deserialize)]
+/// Retained times of a relation that a backup lacks.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MissingHistory {
-    /// The qualified name of the view.
+    /// The qualified name of the relation.
     relation: String,
-    /// All times from this one through the timestamp of the backup are missing.
+    /// The first missing time.
     first_timestamp: Timestamp,
+    /// The last time of a gap that the deployment has too. Without it, the view has not reached the backup's timestamp.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_timestamp: Option<Timestamp>,
 }
 
 impl MissingHistory {
     /// Names the missing times on the standard error.
     pub fn print_warning(&self) {
-        let Self { relation, first_timestamp } = self;
+        let Self { relation, first_timestamp, last_timestamp } = self;
+        let end =
+            last_timestamp.map_or("on".to_owned(), |last| format!("through {last}, which its deployment had lost"));
         let message =
-            format_args!("the backup lacks the retained history of {relation} from timestamp {first_timestamp} on");
+            format_args!("the backup lacks the retained history of {relation} from timestamp {first_timestamp} {end}");
         crate::print_message("warning", message);
     }
 }
 
-/// Copies every archive of `catalog` through `timestamp` into `directory`. Returns what views have not computed yet, which
-/// is an error unless `allows_missing_history`. It fails with 42P01 if DDL discards a history before it is copied.
+/// Copies every archive of `catalog` through `timestamp` into `directory`. Returns the gaps of the archives, and what views
+/// have not computed yet. The latter is an error unless `allows_missing_history`. It fails with 42P01 if DDL discards a
+/// history before it is copied.
 pub(super) async fn copy_archives(
     client: &HistoryClient,
     catalog: &Catalog,
@@ -48,7 +54,7 @@ pub(super) async fn copy_archives(
     allows_missing_history: bool,
 ) -> anyhow::Result<Vec<MissingHistory>> {
     let files = HistoryDirectory::open(directory.into(), true, u64::MAX)?;
-    let mut missing_history = Vec::new();
+    let (mut missing_history, mut has_lagging_view) = (Vec::new(), false);
     for item in catalog.list_collections() {
         for archive in item.list_archives() {
             let mut copier = ArchiveCopier::new_for_backup(client.clone(), files.clone(), archive);
@@ -57,7 +63,7 @@ pub(super) async fn copy_archives(
                 metadata.catalog.get_item(item.id).is_none_or(|current| current.get_retain_history_ms() == 0)
             };
             // The views of a cluster that is down must not delay the backup one after another.
-            let waits_for_replica = missing_history.is_empty() || item.as_table().is_some();
+            let waits_for_replica = !has_lagging_view || item.as_table().is_some();
             let is_complete = copy_archive(&mut copier, timestamp, waits_for_replica, is_discarded).await;
             if !matches!(is_complete, Ok(true)) && is_discarded() {
                 let message = format!("the history of {} was dropped during the backup", item.name);
@@ -72,7 +78,14 @@ pub(super) async fn copy_archives(
                     "{relation} lags or has stopped, so the backup would lack its retained history from timestamp \
                      {first_timestamp} on; retry once the view is current, or pass --allow-missing-history"
                 );
-                missing_history.push(MissingHistory { relation, first_timestamp });
+                missing_history.push(MissingHistory { relation, first_timestamp, last_timestamp: None });
+                has_lagging_view = true;
+            }
+            for gap in copier.list_gaps() {
+                let (relation, last_timestamp) = (item.name.to_string(), Some(gap.end - 1));
+                let missing = MissingHistory { relation, first_timestamp: gap.start, last_timestamp };
+                // The partitions of a table often have one gap.
+                missing_history.extend((!missing_history.contains(&missing)).then_some(missing));
             }
         }
     }
