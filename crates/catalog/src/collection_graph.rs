@@ -55,7 +55,8 @@ impl CollectionGraph for Metadata {
 
     fn find_restore_timestamp(&self, collection: CollectionId) -> Option<Timestamp> {
         let item = self.catalog.get_item(collection)?;
-        (self.catalog.get_first_timestamp(item) < item.created_at).then_some(item.created_at)
+        (self.catalog.get_first_timestamp(item) < item.created_at)
+            .then(|| self.catalog.get_last_restore_end().max(item.created_at))
     }
 
     fn list_inputs(&self, collection: CollectionId) -> impl Iterator<Item = CollectionId> {

@@ -110,6 +110,12 @@ impl Catalog {
         self.restores.intervals.iter().cloned().chain(incomplete).collect()
     }
 
+    /// Returns the time at which the last restore has finished. It is the maximum while that is incomplete, and 0 if no end
+    /// is stored.
+    pub fn get_last_restore_end(&self) -> Timestamp {
+        self.list_load_intervals().last().map_or(0, |interval| interval.end)
+    }
+
     /// Returns the end of the restore that can have been loading rows at `timestamp`.
     pub(crate) fn find_restore_end(&self, timestamp: Timestamp) -> Option<Timestamp> {
         let mut intervals = self.restores.intervals.iter().chain(&self.restores.undated_intervals);

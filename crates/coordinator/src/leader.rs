@@ -330,7 +330,10 @@ impl Leader {
             self.pacer.set_write_limit(!self.backpressure.list_causes().is_empty());
             metrics::gauge!("tidemark_retained_cuts")
                 .set(state.logs.values().map(|log| log.advances.len()).sum::<usize>() as f64);
-            let compaction = draft.get_metadata().catalog.plan_history_compaction(self.compaction.find_oldest_hold());
+            let catalog = &draft.get_metadata().catalog;
+            // Holds from before the end of a restore lack the retention of the relations that it had yet to add.
+            let compaction = (catalog.plan_history_compaction(self.compaction.find_oldest_hold()))
+                .filter(|_| self.compaction.get_index_since() >= catalog.get_last_restore_end());
             draft.push_changes(compaction.map(|operation| MetadataChange::Catalog(vec![operation])));
             command.truncations = self.monitor.find_truncations(state);
             command.subscribed = self.history.find_subscription_change(state);

@@ -44,7 +44,9 @@ pub fn estimate_frontier(control: &ControlClient, item: &Item, read_timestamp: T
         let compaction = control.get_compaction();
         frontier.apply_broadcast(&compaction, &control.get_summary(), partitions);
         if metadata.catalog.get_first_timestamp(item) < item.created_at {
-            frontier.since = compaction.get_since(item.id);
+            // Just after a restore, the holds can be older than the relation. Workers then keep all of its history.
+            let is_held = compaction.find_hold(tidemark_timeline::HoldKind::Retention, item.id).is_some();
+            frontier.since = if is_held { compaction.get_since(item.id) } else { 0 };
         }
     }
     frontier

@@ -36,7 +36,7 @@ pub trait CollectionGraph {
     fn has_collection(&self, collection: CollectionId) -> bool;
     /// Lists the collections that have `RETAIN HISTORY`, with its duration.
     fn list_retentions(&self) -> impl Iterator<Item = (CollectionId, Duration)>;
-    /// Returns the time at which a restore created `collection`, if its retained history precedes that.
+    /// Returns the end of the restore that created `collection`, if its retained history precedes that.
     fn find_restore_timestamp(&self, collection: CollectionId) -> Option<Timestamp>;
     /// Lists the direct inputs of `collection`. Those of its former and staged definitions count, and can form cycles.
     fn list_inputs(&self, collection: CollectionId) -> impl Iterator<Item = CollectionId>;

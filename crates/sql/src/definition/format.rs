@@ -24,7 +24,8 @@ pub(crate) fn format_definition(catalog: &Catalog, item: &Item, lists_inputs: bo
         };
     }
     if let Some((index, on)) = item.as_index().and_then(|index| Some((index, catalog.get_item(index.on)?)))
-        && [item.renamed_at, on.renamed_at, on.revision.defined_at].iter().any(|time| *time >= item.created_at.max(1))
+        // A restore resets `created_at`, so that cannot tell whether these changes precede the stored text.
+        && [item.renamed_at, on.renamed_at, on.revision.defined_at].iter().any(|time| *time > 0)
     {
         let columns = on.format_columns(index.columns.iter().copied());
         return format!("CREATE INDEX {} ON {} ({columns})", quote_identifier(&item.name.item), format_name(&on.name));

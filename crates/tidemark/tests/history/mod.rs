@@ -3,10 +3,12 @@
 mod archives;
 mod backups;
 mod damaged_spills;
+mod discarded_history;
 mod former_inputs;
 mod limits;
 mod replacements;
 mod replays;
+mod restored_history;
 mod restores;
 mod resumes;
 mod slow_views;
