@@ -52,7 +52,7 @@ def write_project(directory, info):
 
 
 def run_dbt(directory, *arguments, expected_error=None):
-    result = subprocess.run(["dbt", *arguments, "--quiet"], cwd=directory, capture_output=True, text=True)
+    result = subprocess.run(["dbt", *arguments, "--quiet"], check=False, cwd=directory, capture_output=True, text=True)
     output = " ".join((result.stdout + result.stderr).split())
     assert (result.returncode == 0) == (expected_error is None), (arguments, output)
     assert (expected_error or "") in output, (arguments, output)
