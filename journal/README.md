@@ -296,6 +296,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C292: a frontend misses the report of lost cuts](bugs/C292-frontend-misses-the-report-of-lost-cuts.md)
 - [C655: a resume token from before a rename is refused under every name](bugs/C655-token-across-a-rename.md)
 - [C658: a subscriber does not follow a swap to an equal plain view](bugs/C658-swap-to-an-equal-view.md)
+- [C664: after `DROP COLUMN`, blind upserts conflict](bugs/C664-upsert-conflicts-after-a-dropped-column.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -453,12 +454,22 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W99: a slow clock that is corrected during an outage moves the timeline ahead](bugs/W99-corrected-clock-moves-timeline-ahead.md)
 - [W120: the check of an unknown outcome reports a missing table, which then appears](bugs/W120-check-of-unknown-ddl-fails-early.md)
 - [W601: after a rename, a subscription ignores all later DDL on its relation](bugs/W601-renamed-subscription-misses-ddl.md)
+- [W610: `CREATE TABLE AS` commits an empty copy of a table that awaits its first snapshot](bugs/W610-create-table-as-copies-an-unloaded-table.md)
+- [W611: a portal that is executed after a `Sync` skips the waits for sources](bugs/W611-bound-portal-skips-source-waits.md)
+- [W612: `real_time_recency` has no effect in a transaction that begins with DDL](bugs/W612-transaction-with-ddl-skips-recency.md)
+- [W613: a later statement reads a stopped source despite `real_time_recency`](bugs/W613-later-statement-reads-a-stopped-source.md)
+- [W614: the empty table before the first snapshot is visible](bugs/W614-history-before-the-first-snapshot.md)
+- [W625: behind pgbouncer, a strict client gets a stale mode if its role has a stale default](bugs/W625-pooled-strict-client-gets-a-stale-mode.md)
+- [W626: behind pgbouncer, the check after a lost connection misses a later commit](bugs/W626-outcome-check-behind-a-pool.md)
 - [W628: a resume omits changes if a view was replaced twice while its query failed](bugs/W628-resume-across-failing-definitions.md)
 - [W629: `ENVELOPE UPSERT` misreports keys when a replacement makes the key unique](bugs/W629-upsert-after-a-gained-key.md)
 - [W630: a subscriber of a constant view never receives its replacement](bugs/W630-constant-view-misses-replacement.md)
 - [W631: the subscriber of a join silently gets another table's column](bugs/W631-added-column-replaces-namesake.md)
 - [W632: a whole-row subscriber keeps its old rows after `RENAME COLUMN`](bugs/W632-whole-row-passes-a-column-rename.md)
 - [W633: the first progress row of a resume precedes the position](bugs/W633-first-progress-row-of-a-resume.md)
+- [W649: a `LEFT JOIN` evaluates its condition on the value of a skipped subquery](bugs/W649-left-join-fails-on-a-skipped-subquery.md)
+- [W651: a portal sees later writes, and `AS OF $1` misses a table of that time](bugs/W651-portal-and-outcome-check.md)
+- [W652: `mz_now()` in an argument of `EXECUTE` is ahead of its transaction](bugs/W652-execute-argument-is-ahead.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)

@@ -10,6 +10,6 @@ second later the table existed. A column of `ADD COLUMN` gave 42703. Queries of 
 **Fix.** After an undefined table, column or schema, `prepare_statement` evaluates the `AS OF` clause alone. If that time is in the future, it waits and compiles once more.
 The cost is that a misspelled name in such a query is reported only at that time.
 
-**Limits.** `Parse` does not know the value of `AS OF $1`, and a transaction with a snapshot has fixed its catalog. Both still fail at once, so the manual asks for a literal outside a block.
+**Limits.** `Parse` does not know the value of `AS OF $1`, and a transaction with a snapshot has fixed its catalog. Both still fail at once, since [W651](W651-portal-and-outcome-check.md) with 55000.
 
 **Test.** `a_check_at_the_deadline_resolves_the_names_that_the_commit_creates`.

@@ -12,7 +12,7 @@ on such a portal.
 
 **Rejected.** Running each query at `Bind` would serialize the queries of every pipeline, which now run concurrently.
 
-**Not covered.** A portal for `EXECUTE`, or for a query that calls `set_config` or signals a session, still starts at its `Execute`.
+**Not covered.** A portal for `EXECUTE`, or for a query that calls `set_config` or signals a session, still started at its `Execute`; see [W651](W651-portal-and-outcome-check.md).
 
 **Cost.** A portal that is bound and never executed runs its query, and holds its rows like a declared cursor.
 

@@ -72,6 +72,19 @@ async fn a_read_by_key_is_recomputed_from_the_inputs() {
 }
 
 #[tokio::test]
+async fn the_clock_in_an_argument_of_execute_is_the_time_of_a_stale_read() {
+    let (cluster, client) = start_cluster(&["--workers-per-cluster=1"]).await;
+    let reader = cluster.connect(0).await;
+    query_rows(&reader, "SET transaction_isolation = 'serializable'").await;
+    query_rows(&reader, "PREPARE read_time(bigint) AS SELECT $1 - mz_now() FROM dock_load WHERE dock = 2").await;
+    pause_first_replica(&cluster, &client, "dock_load").await;
+    for _ in 0..20 {
+        query_rows(&client, "UPDATE scans SET weight = weight + 1 WHERE id = 2").await;
+        assert_eq!(query_rows(&reader, "EXECUTE read_time(mz_now())").await, ["0"]);
+    }
+}
+
+#[tokio::test]
 async fn any_other_read_waits_and_its_timeout_names_the_view() {
     let (cluster, client) = start_cluster(&["--workers-per-cluster=1"]).await;
     let worker = pause_first_replica(&cluster, &client, "dock_load").await;

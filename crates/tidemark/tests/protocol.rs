@@ -335,6 +335,33 @@ fn a_portal_returns_the_rows_at_its_bind() {
 }
 
 #[test]
+fn a_portal_with_a_side_effect_has_the_rows_at_its_bind_and_the_effect_at_its_execute() {
+    let cluster = TestCluster::start_small();
+    let mut client = connect_raw(&cluster);
+    client.exchange_messages(&encode_query("CREATE TABLE tasks (n int); INSERT INTO tasks VALUES (1), (2)"));
+    client.list_results(&[
+        encode_parse("set", "SELECT set_config('application_name', (SELECT sum(n)::text FROM tasks), true)"),
+        encode_parse("get", "SELECT coalesce(nullif(current_setting('application_name'), ''), 'unset')"),
+    ]);
+    client.exchange_messages(&encode_query("BEGIN; SET LOCAL application_name = ''"));
+    assert!(client.list_results(&[encode_bind("early", "set")]).is_empty());
+    client.exchange_messages(&encode_query("DELETE FROM tasks"));
+    let get_setting = [encode_bind("", "get"), encode_execute("")].concat();
+    assert_eq!(client.list_results(&[get_setting.clone(), encode_execute("early"), get_setting]), ["unset", "3", "3"]);
+}
+
+#[test]
+fn a_missing_name_is_no_proof_at_a_time_that_cannot_be_awaited() {
+    let cluster = TestCluster::start_small();
+    let mut client = connect_raw(&cluster);
+    assert_eq!(client.list_results(&[encode_parse("", "TABLE missing AS OF $1")]), ["55000"]);
+    for (time, expected) in [("mz_now() + 1000", "55000"), ("mz_now()", "42P01")] {
+        client.exchange_messages(&encode_query("ROLLBACK; BEGIN; SELECT mz_now()"));
+        assert_eq!(client.list_results(&[encode_parse("", &format!("TABLE missing AS OF {time}"))]), [expected]);
+    }
+}
+
+#[test]
 fn the_messages_after_a_failing_query_of_a_pipeline_have_no_effect() {
     let cluster = TestCluster::start_small();
     let mut client = connect_raw(&cluster);

@@ -89,7 +89,9 @@ impl Session {
                 }
                 source
             }
-            (PortalState::Running(source), _) => Some(source),
+            (PortalState::Running(mut source), _) => {
+                self.apply_pending_effects(&mut source).await.map(|()| Some(source))?
+            }
             (PortalState::Failed(error), _) => return Err(error),
             (PortalState::Finished(Some(tag)), _) => Some(RowSource::new(None, [], tag)),
             (PortalState::Finished(None), _) => {
@@ -114,7 +116,9 @@ impl Session {
                 return Err(SqlError::unsupported("a condition on mz_now() in an argument of EXECUTE"));
             }
             let needs_clock = arguments.iter().any(|(expression, _)| tidemark_expr::clock::uses_mz_now(expression));
-            self.fetch_clock(needs_clock).await?;
+            if needs_clock {
+                Box::pin(self.fix_transaction_clock()).await?;
+            }
             (portal.prepared, portal.parameters) =
                 self.run_computation(|session| session.bind_arguments(name, arguments, &portal.parameters)).await??;
             portal.has_named_statement = true;

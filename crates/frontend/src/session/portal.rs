@@ -75,10 +75,9 @@ impl Portal {
         self.actual_columns.as_ref().or(self.prepared.compiled.columns.as_ref()).cloned()
     }
 
-    /// Returns whether the portal has a query without side effects that has not run.
+    /// Returns whether the portal has a query that has not run. As in PostgreSQL, `EXECUTE` is none.
     fn is_unstarted_query(&self) -> bool {
-        matches!((&self.state, &self.prepared.compiled.action),
-            (PortalState::Unstarted, Action::Select(select)) if select.effects.is_empty())
+        matches!((&self.state, &self.prepared.compiled.action), (PortalState::Unstarted, Action::Select(_)))
     }
 }
 
@@ -92,6 +91,8 @@ pub struct RowSource {
     pub subscription: Option<Box<Subscription>>,
     /// Their origin for a query with a large result.
     pub stream: Option<Box<ResultStream>>,
+    /// The calls with side effects that have not run, each with the column of `rows` that has its arguments.
+    pub pending_effects: Vec<(usize, tidemark_sql::plan::Effect)>,
     pub tag: CommandTag,
     /// Whether the statement has already had its effect, so that a cancel request or a timeout must
     /// not fail it: a write may have committed, and `FETCH` has taken the rows from its cursor.
@@ -109,6 +110,7 @@ impl RowSource {
             memory: MemoryReservation::default(),
             subscription: None,
             stream: None,
+            pending_effects: Vec::new(),
             tag,
             has_taken_effect: false,
             has_current_row: false,
@@ -249,8 +251,11 @@ impl Session {
         if self.needs_revocation_check() {
             self.wait_and_fail_if_revoked(prepared).await?;
         }
+        if self.may_wait_for_sources(&prepared.compiled) {
+            self.wait_for_sources(prepared, super::execute::Position::InsideQuery).await?;
+        }
         self.mark_active(&prepared.compiled);
-        self.open_rows(prepared, parameters).await
+        self.open_rows_without_effects(prepared, parameters).await
     }
 
     /// Sends up to `row_limit` rows and the message that follows them. Returns whether the result has ended.
@@ -375,6 +380,7 @@ impl Session {
                 return Err(SqlError::unsupported("FETCH from a portal that has not been executed"));
             }
         };
+        self.apply_pending_effects(source).await?;
         if row_count == 0 && source.has_current_row {
             return Err(SqlError::unsupported("fetching the current row again with a count of 0"));
         }

@@ -197,29 +197,38 @@ impl Session {
         loop {
             let result = self.prepare_for_current_catalog(parsed, parameter_hints).await;
             let has_undefined_name = result.as_ref().is_err_and(|error| UNDEFINED_NAME_STATES.contains(&error.state));
-            if !has_undefined_name || has_waited || !Box::pin(self.wait_for_future_as_of(parsed)).await? {
-                return result;
+            match result {
+                Err(error) if has_undefined_name && !has_waited => {
+                    Box::pin(self.wait_for_future_as_of(parsed, error)).await?
+                }
+                result => return result,
             }
             has_waited = true;
         }
     }
 
-    /// Waits until the `AS OF` time of `parsed` is published. Returns false if that time is not known to be in the future,
-    /// or if the transaction has fixed its catalog.
-    async fn wait_for_future_as_of(&mut self, parsed: &Parsed) -> SqlResult<bool> {
-        if self.transaction.snapshot.is_some() || self.transaction.pending_ddl.is_some() {
-            return Ok(false);
-        }
-        let Some(query) = parsed.extract_as_of_query() else { return Ok(false) };
+    /// Waits until the `AS OF` time of `parsed` is published. Fails with `error`, which is about an undefined name, if that
+    /// time is not in the future, and with 55000 if the name cannot be resolved at that time.
+    async fn wait_for_future_as_of(&mut self, parsed: &Parsed, error: SqlError) -> SqlResult<()> {
+        let Some(query) = parsed.extract_as_of_query() else { return Err(error) };
         let (read_timestamp, catalog) = self.ask_oracle().await.map(|answer| (answer.timestamp, answer.catalog))?;
         let compiled = self.run_computation(|session| query.compile(&catalog, &session.settings.bind_context, &[]));
-        let Some(compiled) = compiled.await?.ok().filter(|compiled| compiled.parameter_types.is_empty()) else {
-            return Ok(false);
+        let Ok(compiled) = compiled.await? else { return Err(error) };
+        let build_unknown_error = |hint| {
+            let message = format!("{} now, and cannot be looked up at the AS OF time", error.message);
+            SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_hint(hint)
         };
+        if !compiled.parameter_types.is_empty() {
+            return Err(build_unknown_error("Correct the name, or write the time as a literal."));
+        }
         let as_of = self.evaluate_timestamp(compiled.as_select()?.as_of.as_ref(), &Row::default(), "AS OF").await?;
-        match as_of.filter(|as_of| *as_of > read_timestamp) {
-            Some(as_of) => self.wait_until_published(as_of).await.map(|()| true),
-            None => Ok(false),
+        let snapshot_timestamp = self.transaction.snapshot.as_ref().map(|snapshot| snapshot.timestamp);
+        match as_of.filter(|as_of| *as_of > snapshot_timestamp.unwrap_or(read_timestamp)) {
+            Some(_) if snapshot_timestamp.is_some() => {
+                Err(build_unknown_error("Correct the name, or end the transaction first."))
+            }
+            Some(as_of) => self.wait_until_published(as_of).await,
+            None => Err(error),
         }
     }
 

@@ -131,6 +131,27 @@ impl Session {
 
     /// Starts the query or the subscription of `prepared`, which may be inside `COPY TO` or `DECLARE`.
     pub(super) async fn open_rows(&mut self, prepared: &Prepared, parameters: &Row) -> SqlResult<RowSource> {
+        let mut source = self.open_rows_without_effects(prepared, parameters).await?;
+        self.apply_pending_effects(&mut source).await.map(|()| source)
+    }
+
+    /// Calls the functions with side effects whose arguments are in the rows of `source`.
+    pub(super) async fn apply_pending_effects(&mut self, source: &mut RowSource) -> SqlResult<()> {
+        let effects = std::mem::take(&mut source.pending_effects);
+        for row in source.rows.iter_mut().take_while(|_| !effects.is_empty()) {
+            for (column, effect) in &effects {
+                *row = Box::pin(self.apply_effect(effect, row, *column)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::open_rows`], for a caller that applies the pending effects before it uses a row.
+    pub(super) async fn open_rows_without_effects(
+        &mut self,
+        prepared: &Prepared,
+        parameters: &Row,
+    ) -> SqlResult<RowSource> {
         let source = prepared.compiled.get_row_source();
         let mut rows = RowSource::new(None, VecDeque::new(), CommandTag::Counted("SELECT"));
         match &source.action {
@@ -186,14 +207,9 @@ impl Session {
         if result.as_ref().is_err_and(|error| self.needs_stream(error, compiled, scope)) {
             return Box::pin(self.open_stream(request, &snapshot, &system_rows, scope)).await;
         }
-        let mut rows = result.map_err(|error| self.redact_error(error, compiled, &snapshot.catalog))?;
-        for row in rows.iter_mut().take_while(|_| !select.effects.is_empty()) {
-            for (column, effect) in &select.effects {
-                *row = self.apply_effect(effect, row, *column).await?;
-            }
-        }
-        let memory = MemoryReservation::reserve_rows(&rows)?;
-        Ok(RowSource { memory, ..RowSource::new(None, rows, CommandTag::Counted("SELECT")) })
+        let rows = result.map_err(|error| self.redact_error(error, compiled, &snapshot.catalog))?;
+        let (memory, pending_effects) = (MemoryReservation::reserve_rows(&rows)?, select.effects.clone());
+        Ok(RowSource { memory, pending_effects, ..RowSource::new(None, rows, CommandTag::Counted("SELECT")) })
     }
 
     /// Returns the transaction's snapshot for the query of `prepared`, whose first plan may not have needed a timestamp.
@@ -220,7 +236,9 @@ impl Session {
         // The wait for a future `as_of` comes first, so that names resolve in a catalog of at least that time.
         let current = self.select_snapshot(&TimestampRequest { as_of, ..TimestampRequest::STRICT }).await?;
         let catalog = self.select_historical_catalog(prepared, &current.catalog, current.timestamp, up_to)?;
-        self.check_readable(&current, &self.resolve_plan(prepared, &catalog)?.list_collections())?;
+        let compiled = self.resolve_plan(prepared, &catalog)?;
+        self.check_readable(&current, &compiled.list_collections())?;
+        compiled.get_row_source().source_inputs.check_loaded_at(&current.catalog, current.timestamp)?;
         Ok((StatementSnapshot { timestamp: current.timestamp, catalog }, current.hold))
     }
 

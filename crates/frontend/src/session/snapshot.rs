@@ -35,6 +35,8 @@ pub struct SessionTimeline {
     oracle_answer: Option<(u64, ReadSnapshot)>,
     /// The collections of the previous transaction in a stale mode, which predict those of the next.
     predicted_inputs: BTreeSet<CollectionId>,
+    /// The progress tables of the sources for which `real_time_recency` has waited before the transaction's snapshot.
+    pub(super) awaited_sources: Option<BTreeSet<CollectionId>>,
     /// The timestamp of the session's latest write.
     pub last_commit_timestamp: Option<Timestamp>,
     /// The further batches of queries during which the session counts as a writer.
@@ -49,6 +51,7 @@ impl SessionTimeline {
             pending_floor: None,
             oracle_answer: None,
             predicted_inputs: BTreeSet::new(),
+            awaited_sources: None,
             last_commit_timestamp: None,
             writer_batch_count: 0,
         }
@@ -232,6 +235,7 @@ impl Session {
     pub(super) fn pin_snapshot(&mut self, snapshot: ReadSnapshot) {
         self.connection.get_handle().activity.lock().held_timestamp = Some(snapshot.timestamp);
         self.transaction.snapshot = Some(snapshot);
+        self.timeline.awaited_sources.take_if(|_| !self.settings.has_real_time_recency);
         // The client has seen no result of an earlier snapshot of this transaction.
         self.transaction.catalog_reads = Default::default();
         self.update_idle_timeout();

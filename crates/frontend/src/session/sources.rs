@@ -1,12 +1,17 @@
 //! Statements that read the tables of sources wait for the first snapshots of those, and with `real_time_recency` for the upstreams.
 //!
 //! Both waits end at a published timestamp, to which they raise the session floor.
+//!
+//! # Invariant
+//!
+//! Nothing reads a table at a time before its first snapshot, when it is empty whatever the upstream has. With
+//! `real_time_recency`, a transaction reads only the sources for which it has waited before it took its snapshot.
 
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use futures::future::try_join_all;
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, CatalogOp, Source, build_unreadable_error};
 use tidemark_client::ControlClient;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, Timestamp};
 
@@ -34,6 +39,21 @@ impl SourceInputs {
         Self { tables: tables.collect(), loaded_at: OnceLock::new() }
     }
 
+    fn is_written_by(&self, source: &Source) -> bool {
+        source.list_table_ids().any(|id| self.tables.contains(&id))
+    }
+
+    /// Fails with 72000 if `timestamp` precedes the first snapshot of one of them. `current` must include that time.
+    pub fn check_loaded_at(&self, current: &Catalog, timestamp: Timestamp) -> SqlResult<()> {
+        let tables = current.get_sources().list_sources().flat_map(|source| &source.tables);
+        let mut inputs = tables.filter(|table| self.tables.contains(&table.id));
+        let Some(table) = inputs.find(|table| table.loaded_at.is_none_or(|loaded_at| loaded_at > timestamp)) else {
+            return Ok(());
+        };
+        let name = crate::introspection::format_collection_name(current, table.id);
+        Err(build_unreadable_error(timestamp, format_args!("{name} did not have the first snapshot of its source yet")))
+    }
+
     async fn wait_until_loaded(&self, control: &ControlClient) -> SqlResult<Timestamp> {
         loop {
             let (metadata, mut loaded_at) = (control.get_metadata(), Some(0));
@@ -59,7 +79,14 @@ impl Session {
     pub(super) fn may_wait_for_sources(&self, compiled: &Compiled) -> bool {
         let Compiled { source_inputs, action, .. } = compiled.get_row_source();
         (!source_inputs.tables.is_empty() || self.settings.has_real_time_recency)
-            && matches!(action, Action::Select(_) | Action::Subscribe(_) | Action::Mutate { .. })
+            && match action {
+                Action::Select(_) | Action::Subscribe(_) | Action::Mutate { .. } => true,
+                // These take the snapshot of their transaction.
+                Action::CopyFrom(_) | Action::Explain(_) | Action::ExplainTimestamp(_) | Action::Ddl(_) => {
+                    self.settings.has_real_time_recency || reads_inputs(action)
+                }
+                _ => false,
+            }
     }
 
     pub(super) async fn wait_for_sources(&mut self, prepared: &Prepared, position: Position) -> SqlResult<()> {
@@ -69,20 +96,27 @@ impl Session {
             self.find_catalog().cloned().unwrap_or_else(|| self.frontend.node.control.get_metadata().catalog.clone());
         let plan = self.run_computation(|session| session.resolve_plan(prepared, &catalog)).await?;
         let compiled = plan.as_ref().unwrap_or(&prepared.compiled).get_row_source();
-        let inputs = &compiled.source_inputs;
+        let no_inputs = SourceInputs::default();
+        let inputs = if reads_inputs(&compiled.action) { &compiled.source_inputs } else { &no_inputs };
         let loaded_at = match inputs.loaded_at.get() {
             Some(timestamp) => *timestamp,
             None => Box::pin(self.wait_for_first_snapshots(inputs)).await?,
         };
-        match &self.transaction.snapshot {
+        let has_own_timestamp = match &compiled.action {
+            Action::Select(select) => select.as_of.is_some(),
+            action => matches!(action, Action::Subscribe(_)),
+        };
+        let needs_timestamp = compiled.needs_timestamp() || matches!(compiled.action, Action::Ddl(_));
+        match self.transaction.snapshot.as_ref().filter(|_| !has_own_timestamp) {
             Some(snapshot) if snapshot.timestamp < loaded_at => {
                 self.timeline.raise_floor(loaded_at);
                 let message =
                     "could not serialize access because the transaction began before the snapshot of a source";
                 Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Retry the transaction."))
             }
+            Some(_) if has_recency => self.check_awaited_sources(inputs),
             Some(_) => Ok(()),
-            None if has_recency && compiled.needs_timestamp() => {
+            None if has_recency && needs_timestamp => {
                 Box::pin(self.wait_for_upstreams(inputs, loaded_at, position)).await
             }
             None => {
@@ -90,6 +124,39 @@ impl Session {
                 Ok(())
             }
         }
+    }
+
+    /// Fails unless the transaction has waited for the upstreams of `inputs`.
+    fn check_awaited_sources(&self, inputs: &SourceInputs) -> SqlResult<()> {
+        let (metadata, awaited) = (self.frontend.node.control.get_metadata(), &self.timeline.awaited_sources);
+        let mut sources = metadata.catalog.get_sources().list_sources().filter(|source| inputs.is_written_by(source));
+        let is_awaited =
+            |source: &Source| awaited.as_ref().is_some_and(|tables| tables.contains(&source.progress_table));
+        let Some(source) = sources.find(|source| !is_awaited(source)) else { return Ok(()) };
+        source.check_not_stopped()?;
+        let message = format!("the transaction took its snapshot without waiting for source \"{}\"", source.name);
+        Err(match awaited {
+            Some(_) => SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Retry the transaction."),
+            None => SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message)
+                .with_hint("Set real_time_recency before the first query of the transaction."),
+        })
+    }
+
+    /// Makes `mz_now()` a time at which the transaction reads, for a value that is computed before its statement starts.
+    pub(super) async fn fix_transaction_clock(&mut self) -> SqlResult<()> {
+        if self.transaction.snapshot.is_some() {
+            return Ok(());
+        }
+        if self.settings.has_real_time_recency {
+            self.wait_for_upstreams(&SourceInputs::default(), 0, Position::InsideQuery).await?;
+        }
+        // Without a snapshot, an autocommit write can still run again.
+        if self.transaction.block == Block::Implicit && !self.settings.has_real_time_recency {
+            let timestamp = self.ask_oracle().await?.timestamp;
+            self.timeline.raise_floor(timestamp);
+            return Ok(());
+        }
+        self.ensure_snapshot().await.map(drop)
     }
 
     async fn wait_for_first_snapshots(&mut self, inputs: &SourceInputs) -> SqlResult<Timestamp> {
@@ -117,16 +184,32 @@ impl Session {
         self.timeline.discard_oracle_answer();
         let metadata = self.frontend.node.control.get_metadata();
         let sources = metadata.catalog.get_sources().list_sources();
-        let waits = sources
-            .filter(|source| {
-                source.list_table_ids().any(|id| inputs.tables.contains(&id)) || (!is_last && source.error.is_none())
-            })
-            .map(|source| self.frontend.sources.wait_for_upstream(source));
+        let sources = Vec::from_iter(
+            sources.filter(|source| inputs.is_written_by(source) || (!is_last && source.error.is_none())),
+        );
+        let waits = sources.iter().map(|source| self.frontend.sources.wait_for_upstream(source));
         let timestamps = self.connection.wait_for(try_join_all(Vec::from_iter(waits))).await;
         let timestamps = timestamps.map_err(|error| {
             error.with_detail("The statement was waiting for a source because of real_time_recency.")
         })??;
         self.timeline.raise_floor(timestamps.into_iter().fold(loaded_at, Ord::max));
+        if self.transaction.snapshot.is_none() {
+            self.timeline.awaited_sources = Some(sources.iter().map(|source| source.progress_table).collect());
+        }
         Ok(())
+    }
+}
+
+/// Returns whether `action` reads the rows of the relations that it names, or makes the readers of a view do so.
+fn reads_inputs(action: &Action) -> bool {
+    match action {
+        Action::Select(_) | Action::Subscribe(_) | Action::Mutate { .. } => true,
+        Action::Ddl(plan) => {
+            !plan.steps.is_empty()
+                || plan.operations.iter().any(|operation| {
+                    matches!(operation, CatalogOp::ReplaceView { .. } | CatalogOp::ReplaceDefinition { .. })
+                })
+        }
+        _ => false,
     }
 }

@@ -4,8 +4,9 @@
 //! sets them again before that client's next transaction. By default pgbouncer does so for five standard settings only,
 //! so a stale mode that one client sets for the session would apply to the others, which would miss acknowledged writes.
 //!
-//! A session that has left the strict mode therefore also reports its mode as a last element of `DateStyle`, which is
-//! among the five, and of which drivers check only the start. Setting `DateStyle` restores the mode that it names.
+//! A session that has started in a stale mode or has selected one therefore also reports its mode as a last element of
+//! `DateStyle`, which is among the five, and of which drivers check only the start. Setting `DateStyle` restores the mode
+//! that it names. Without one it can come from a pooler or from the client, so it only ever tightens the mode.
 
 use std::sync::Arc;
 
@@ -41,7 +42,7 @@ impl Settings {
             self.set_value(ISOLATION_SETTING, Some(isolation), false)?;
             return self.set_value(DATE_STYLE_SETTING, Some(date_style), false);
         }
-        if self.has_left_strict_mode(&self.state) {
+        if get_max_staleness_ms(self.state.committed.isolation) > get_max_staleness_ms(self.initial.isolation) {
             self.set_value(ISOLATION_SETTING, None, false)?;
         }
         self.set_value(DATE_STYLE_SETTING, Some(text), false)
@@ -49,14 +50,23 @@ impl Settings {
 
     fn format_report(&self, state: &SettingsSnapshot, definition: &Definition) -> String {
         let text = state.current.get_text(definition.name).unwrap_or(definition.default);
-        if definition.name == DATE_STYLE_SETTING && self.has_left_strict_mode(state) {
+        if definition.name == DATE_STYLE_SETTING && self.must_report_mode(state) {
             return format!("{text}{ISOLATION_SEPARATOR}{}", format_isolation(state.committed.isolation));
         }
         text.to_owned()
     }
 
-    /// Returns whether a statement has selected a stale mode that outlasts its transaction.
-    fn has_left_strict_mode(&self, state: &SettingsSnapshot) -> bool {
-        self.initial.isolation == Isolation::StrictSerializable && state.committed.isolation != self.initial.isolation
+    /// Returns whether the clients of a pooled session can have different modes that outlast a transaction.
+    fn must_report_mode(&self, state: &SettingsSnapshot) -> bool {
+        [self.initial.isolation, state.committed.isolation] != [Isolation::StrictSerializable; 2]
+    }
+}
+
+/// Returns `None` for the strict mode, which is tighter than every bound.
+fn get_max_staleness_ms(isolation: Isolation) -> Option<u64> {
+    match isolation {
+        Isolation::StrictSerializable => None,
+        Isolation::BoundedStaleness { max_staleness_ms } => Some(max_staleness_ms),
+        Isolation::Serializable => Some(u64::MAX),
     }
 }

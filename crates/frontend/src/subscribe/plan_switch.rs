@@ -88,6 +88,8 @@ impl PlanStarter {
         lower: Timestamp,
     ) -> SqlResult<(SubscribedQuery, RunningPlan)> {
         let next_query = query.apply_change(&change)?;
+        let latest = self.frontend.node.control.get_metadata().catalog.clone();
+        next_query.compiled.get_row_source().source_inputs.check_loaded_at(&latest, change.timestamp)?;
         let has_other_rows = change.has_other_rows || former.end < change.timestamp;
         let next_plan = SubscribePlan { with_snapshot: has_other_rows, ..get_plan(&next_query)?.clone() };
         let as_of = if has_other_rows { change.timestamp } else { lower - 1 };

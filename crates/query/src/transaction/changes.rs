@@ -127,12 +127,14 @@ fn build_blind_writes(
 /// Returns whether each added column among `kept_columns` has, in this session, the default that older rows show.
 fn are_defaults_padding(table: &Table, kept_columns: &[usize], context: &StatementContext<'_>) -> bool {
     let added_columns = (table.columns.len() - table.padding.count_columns()..).zip(table.padding.iter());
-    added_columns.filter(|(column, _)| kept_columns.contains(column)).all(|(column, padding)| {
-        let Some(default) = &table.defaults[column] else { return padding.is_null() };
-        let (expression, arena) = (context.bind_expression(&default.expression), Arena::new());
-        let is_padding = |value| Row::pack([value]).as_bytes() == Row::pack([padding]).as_bytes();
-        !expression.is_volatile() && expression.evaluate(&[], &arena).is_ok_and(is_padding)
-    })
+    added_columns.filter(|(column, _)| kept_columns.contains(column) && table.is_visible(*column)).all(
+        |(column, padding)| {
+            let Some(default) = &table.defaults[column] else { return padding.is_null() };
+            let (expression, arena) = (context.bind_expression(&default.expression), Arena::new());
+            let is_padding = |value| Row::pack([value]).as_bytes() == Row::pack([padding]).as_bytes();
+            !expression.is_volatile() && expression.evaluate(&[], &arena).is_ok_and(is_padding)
+        },
+    )
 }
 
 fn has_large_value(rows: &RowBatch) -> bool {

@@ -189,7 +189,7 @@ impl Binder<'_> {
         let mut bound = Vec::new();
         for operand in operands {
             let precondition = Precondition { operands: &bound, is_decisive, needs_last: false };
-            bound.push(self.bind_guarded(precondition, |binder| binder.bind_condition(operand, keyword))?);
+            bound.push(self.bind_guarded_operand(precondition, |binder| binder.bind_condition(operand, keyword))?);
         }
         Ok(Typed::new_bool(build(bound)))
     }

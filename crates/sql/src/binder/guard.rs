@@ -175,20 +175,42 @@ impl Binder<'_> {
         precondition: Precondition<'_>,
         bind: impl FnOnce(&mut Self) -> SqlResult<T>,
     ) -> SqlResult<T> {
+        self.bind_with_guard(precondition, bind).map(|(bound, _)| bound)
+    }
+
+    /// Like [`Self::bind_guarded`] for an operand of `AND` or `OR`, which the optimizer can evaluate apart from the others.
+    /// The value of a skipped subquery is arbitrary, so an operand that can fail on it is skipped too.
+    pub(super) fn bind_guarded_operand(
+        &mut self,
+        precondition: Precondition<'_>,
+        bind: impl FnOnce(&mut Self) -> SqlResult<ScalarExpr>,
+    ) -> SqlResult<ScalarExpr> {
+        let (mut operand, guard) = self.bind_with_guard(precondition, bind)?;
+        if let Some(guard) = guard.filter(|_| operand.can_fail_for_row() && !uses_mz_now(&operand)) {
+            make_conditional(&mut operand, ScalarExpr::Column(guard));
+        }
+        Ok(operand)
+    }
+
+    /// Also returns the column of the guard, if a subquery depends on one.
+    fn bind_with_guard<T>(
+        &mut self,
+        precondition: Precondition<'_>,
+        bind: impl FnOnce(&mut Self) -> SqlResult<T>,
+    ) -> SqlResult<(T, Option<ColumnId>)> {
         let first_step = self.get_frame().steps.len();
         let was_guarded = self.get_frame().is_guarded;
         self.get_frame().is_guarded |= !precondition.operands.is_empty();
         let bound = bind(self)?;
         self.get_frame().is_guarded = was_guarded;
-        if self.get_frame().steps.len() > first_step {
-            self.protect_steps(first_step, precondition.list_conjuncts())?;
-        }
-        Ok(bound)
+        let has_steps = self.get_frame().steps.len() > first_step;
+        let guard = if has_steps { self.protect_steps(first_step, precondition.list_conjuncts())? } else { None };
+        Ok((bound, guard))
     }
 
-    fn protect_steps(&mut self, first_step: usize, conjuncts: Vec<ScalarExpr>) -> SqlResult<()> {
+    fn protect_steps(&mut self, first_step: usize, conjuncts: Vec<ScalarExpr>) -> SqlResult<Option<ColumnId>> {
         if conjuncts.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let mut steps = self.get_frame().steps.split_off(first_step);
         let mut guard = StepGuard {
@@ -206,7 +228,7 @@ impl Binder<'_> {
             self.get_frame().steps.push(Step::Guard(column, ScalarExpr::And(conjuncts)));
         }
         self.get_frame().steps.extend(steps);
-        Ok(())
+        Ok(is_used.then_some(column))
     }
 
     /// Makes the `predicates` on `input` that can reject a value conditional on those that read the outer row.

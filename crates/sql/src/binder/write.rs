@@ -284,6 +284,7 @@ impl Binder<'_> {
         let new_row: Vec<_> = new_row.into_iter().map(|value| to_positional(value, first)).collect();
         // Equal keys of some types, such as 1.0 and 1.00, differ in their text. Those keep the stored key.
         let is_replaced = |(index, value): (usize, &ScalarExpr)| match value.as_column() {
+            _ if table.dropped_columns.contains(&index) => true,
             Some(source) if source == index => {
                 table.key_columns.contains(&index) && has_one_representation(table.columns[index].scalar_type)
             }

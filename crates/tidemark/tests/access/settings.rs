@@ -123,6 +123,24 @@ async fn each_client_of_pgbouncer_keeps_its_own_isolation() {
 }
 
 #[tokio::test]
+#[ignore = "needs tests/clients/run"]
+async fn clients_of_pgbouncer_keep_their_isolation_if_their_role_has_a_stale_default() {
+    let cluster = TestCluster::start_small();
+    query_rows(&cluster.connect(0).await, "ALTER ROLE postgres SET transaction_isolation = 'bounded staleness 5s'")
+        .await;
+    let pooler = Pooler::start(&cluster).await;
+    let (strict, stale, other) = (pooler.connect().await, pooler.connect().await, pooler.connect().await);
+    query_rows(&strict, "SET transaction_isolation = 'strict serializable'").await;
+    query_rows(&strict, "SET DateStyle = ISO").await;
+    query_rows(&stale, "SET transaction_isolation = 'serializable'").await;
+    for (client, expected) in
+        [(strict, "strict serializable"), (stale, "serializable"), (other, "bounded staleness 5s")]
+    {
+        assert_eq!(query_rows(&client, SHOW_ISOLATION).await, [expected]);
+    }
+}
+
+#[tokio::test]
 async fn a_time_zone_may_be_an_interval() {
     let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
     let show = "SELECT current_setting('TimeZone'), timestamptz '2024-03-01 12:00Z'";

@@ -2,6 +2,7 @@
 //! the delays. Here the work is practically endless, so that no assertion depends on time.
 
 mod bulk_writes;
+mod dropped_columns;
 mod expressions;
 mod views;
 

@@ -60,6 +60,11 @@ async fn views_raise_no_error_in_subqueries_that_no_row_needs() {
 }
 
 #[tokio::test]
+async fn a_join_condition_does_not_fail_on_the_value_of_a_skipped_subquery() {
+    compare_script("skipped_subqueries.sql").await;
+}
+
+#[tokio::test]
 async fn ordered_float_aggregates_round_after_each_row() {
     compare_script("ordered_floats.sql").await;
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod faults;
+mod read_waits;
 mod rows;
 mod schema_changes;
 mod upstream;

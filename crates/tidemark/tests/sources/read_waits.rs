@@ -1,0 +1,73 @@
+//! Every way to read a source's table waits for its first snapshot, and with `real_time_recency` for its upstream.
+
+use super::upstream::Upstream;
+use super::{CREATE_SOURCE, DOCKS, Fixture, PUBLISH_ALL};
+use crate::common::*;
+
+/// Creates the source, whose snapshot waits until the returned upstream session commits.
+async fn start_with_blocked_snapshot() -> (Fixture, tokio_postgres::Client) {
+    let fixture =
+        Fixture::connect_systems(TestCluster::start_small(), Upstream::start(""), &[DOCKS, PUBLISH_ALL]).await;
+    let writer = fixture.upstream.connect().await;
+    query_rows(&writer, "BEGIN; UPDATE docks SET load = load").await;
+    query_rows(&fixture.client, CREATE_SOURCE).await;
+    (fixture, writer)
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn nothing_reads_a_table_before_its_first_snapshot() {
+    let (fixture, writer) = start_with_blocked_snapshot().await;
+    let mut client = fixture.cluster.connect(0).await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW loads AS SELECT 10 AS load").await;
+    let empty_time = query_integer(&client, "SELECT mz_now()").await;
+    query_rows(&client, "SET statement_timeout = '300ms'").await;
+    let statements =
+        ["CREATE TABLE copied AS TABLE docks", "CREATE OR REPLACE MATERIALIZED VIEW loads AS SELECT load FROM docks"];
+    for sql in statements {
+        assert_eq!(query_error(&client, sql).await.0, "57014", "{sql}");
+    }
+    query_rows(&client, "RESET statement_timeout").await;
+    let transaction = client.transaction().await.unwrap();
+    let statement = transaction.prepare("SELECT count(*) FROM docks").await.unwrap();
+    let (portal, _) = tokio::join!(transaction.bind(&statement, &[]), query_rows(&writer, "COMMIT"));
+    assert_eq!(transaction.query_portal(&portal.unwrap(), 0).await.unwrap()[0].get::<_, i64>(0), 2);
+    transaction.commit().await.unwrap();
+    for sql in statements {
+        query_rows(&client, sql).await;
+    }
+    assert_eq!(query_rows(&client, "SELECT count(*) FROM copied, loads").await, ["4"]);
+    for read in ["TABLE docks", "SUBSCRIBE docks"] {
+        let (state, message) = query_error(&client, &format!("{read} AS OF {empty_time}")).await;
+        assert!(state == "72000" && message.contains("first snapshot"), "{read}: {message}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn recency_covers_a_transaction_that_begins_with_any_statement() {
+    let fixture = Fixture::start(&[DOCKS, PUBLISH_ALL]).await;
+    let writer = fixture.upstream.connect().await;
+    query_rows(&fixture.client, "CREATE TABLE notes (id int)").await;
+    let scripts = [
+        "CREATE TABLE copied AS TABLE docks; SELECT sum(load) FROM copied; DROP TABLE copied",
+        "BEGIN; COMMENT ON TABLE notes IS 'x'; SELECT sum(load) FROM docks; COMMIT",
+        "BEGIN; LOCK TABLE notes; SELECT sum(load) FROM docks; COMMIT",
+    ];
+    for (load, script) in (100..).zip(scripts.repeat(3)) {
+        query_rows(&writer, &format!("UPDATE docks SET load = {load}")).await;
+        assert_eq!(query_integer(&fixture.client, script).await, 2 * load, "{script}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_later_statement_does_not_read_a_source_that_was_not_awaited() {
+    let fixture = Fixture::start(&[DOCKS, PUBLISH_ALL]).await;
+    let client = fixture.cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE notes (id int)").await;
+    assert_eq!(query_error(&client, "BEGIN; TABLE notes; SET real_time_recency = on; TABLE docks").await.0, "25001");
+    fixture.upstream.query_rows("ALTER TABLE docks DROP COLUMN load; INSERT INTO docks VALUES (3)").await;
+    fixture.wait_for_error("stopped", &[]).await;
+    assert_eq!(query_error(&fixture.client, "BEGIN; TABLE notes; TABLE docks").await.0, "55000");
+}
