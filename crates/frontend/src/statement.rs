@@ -381,6 +381,10 @@ impl Compiler<'_> {
         }
         let is_table_projection =
             matches!(&bound.plan, Plan::Subscribe(plan) if is_table_projection(&plan.relation, self.catalog));
+        let mut relations = bound.dependencies.clone();
+        // The query of `CREATE TABLE AS` is no dependency of its table.
+        relations
+            .extend(bound.read_set.list_privileges().map(|(id, _)| id).filter(|_| matches!(bound.plan, Plan::Ddl(_))));
         let mut action = self.compile_plan(bound.plan)?;
         let named_relations = Vec::from_iter(bound.read_set.list_privileges().map(|(id, _)| id)).into_iter();
         match &mut action {
@@ -392,7 +396,7 @@ impl Compiler<'_> {
             action,
             parameter_types: bound.parameter_types,
             columns: bound.columns.map(Arc::from),
-            source_inputs: SourceInputs::new(self.catalog, &bound.dependencies),
+            source_inputs: SourceInputs::new(self.catalog, &relations),
             dependencies: bound.dependencies,
             read_set: bound.read_set,
             is_table_projection,

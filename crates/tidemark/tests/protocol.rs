@@ -341,13 +341,13 @@ fn a_portal_with_a_side_effect_has_the_rows_at_its_bind_and_the_effect_at_its_ex
     client.exchange_messages(&encode_query("CREATE TABLE tasks (n int); INSERT INTO tasks VALUES (1), (2)"));
     client.list_results(&[
         encode_parse("set", "SELECT set_config('application_name', (SELECT sum(n)::text FROM tasks), true)"),
-        encode_parse("get", "SELECT coalesce(nullif(current_setting('application_name'), ''), 'unset')"),
+        encode_parse("get", "SELECT coalesce(nullif(current_setting('application_name'), ''), '0')"),
     ]);
     client.exchange_messages(&encode_query("BEGIN; SET LOCAL application_name = ''"));
     assert!(client.list_results(&[encode_bind("early", "set")]).is_empty());
     client.exchange_messages(&encode_query("DELETE FROM tasks"));
     let get_setting = [encode_bind("", "get"), encode_execute("")].concat();
-    assert_eq!(client.list_results(&[get_setting.clone(), encode_execute("early"), get_setting]), ["unset", "3", "3"]);
+    assert_eq!(client.list_results(&[get_setting.clone(), encode_execute("early"), get_setting]), ["0", "3", "3"]);
 }
 
 #[test]

@@ -66,9 +66,17 @@ impl Call {
     ) -> Vec<(usize, Range<usize>)> {
         let (mut matches, mut next_index) = (Vec::with_capacity(self.peeks.len().min(peeks.len())), 0);
         for position in (0..peeks.len()).filter(|position| answers[*position].is_none()) {
+            // The reply of a copy has the rows of all positions that it spans, which a repeated peek must not add again.
+            if matches.last().is_some_and(|(_, covered): &(_, Range<usize>)| covered.contains(&position)) {
+                continue;
+            }
             let Some(index) = self.find_index(&peeks[position], next_index) else { continue };
             let span = self.spans[index];
-            if span == 1 || count_spanning_peeks(catalog, &peeks[position..]) == Some(span) {
+            let is_spanned = || {
+                count_spanning_peeks(catalog, &peeks[position..]) == Some(span)
+                    && answers[position..position + span].iter().all(Option::is_none)
+            };
+            if span == 1 || is_spanned() {
                 matches.push((index, position..position + span));
             }
             next_index = index + 1;

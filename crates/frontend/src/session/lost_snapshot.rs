@@ -34,6 +34,7 @@ impl Session {
     /// Returns whether the statement that ended with `error` must run again. The transaction then has no snapshot.
     pub(super) fn discard_lost_snapshot(&mut self, retries: &mut SnapshotRetries, error: Option<&SqlError>) -> bool {
         let has_raised_floor = std::mem::take(&mut self.transaction.is_snapshot_before_definitions);
+        let is_before_sources = std::mem::take(&mut self.transaction.is_snapshot_before_sources);
         self.transaction.is_snapshot_movable = false;
         if self.transaction.aligned_timestamp.is_some() {
             self.discard_snapshot();
@@ -50,7 +51,7 @@ impl Session {
         let mut floor = if has_raised_floor { snapshot.timestamp + 1 } else { control.get_published().timestamp };
         let metadata = control.get_metadata();
         let may_retry = match error.state {
-            SqlState::SNAPSHOT_TOO_OLD => {
+            state if state == SqlState::SNAPSHOT_TOO_OLD || is_before_sources => {
                 retries.rebuild_count += 1;
                 retries.rebuild_count <= MAX_RETRY_COUNT
             }

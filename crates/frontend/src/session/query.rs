@@ -67,6 +67,11 @@ impl Session {
         scope: ReadScope,
         max_buffered_bytes: usize,
     ) -> Vec<SqlResult<Vec<Row>>> {
+        for request in requests.clone() {
+            if let Err(error) = self.require_first_snapshots(request.compiled, snapshot.timestamp).await {
+                return requests.map(|_| Err(error.clone())).collect();
+            }
+        }
         // Reads need to be recorded only if a write can depend on them.
         if scope == ReadScope::Transaction && self.transaction.snapshot.is_some() {
             self.ensure_work();

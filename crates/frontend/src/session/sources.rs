@@ -98,22 +98,14 @@ impl Session {
         let compiled = plan.as_ref().unwrap_or(&prepared.compiled).get_row_source();
         let no_inputs = SourceInputs::default();
         let inputs = if reads_inputs(&compiled.action) { &compiled.source_inputs } else { &no_inputs };
-        let loaded_at = match inputs.loaded_at.get() {
-            Some(timestamp) => *timestamp,
-            None => Box::pin(self.wait_for_first_snapshots(inputs)).await?,
-        };
+        let loaded_at = self.find_load_time(inputs).await?;
         let has_own_timestamp = match &compiled.action {
             Action::Select(select) => select.as_of.is_some(),
             action => matches!(action, Action::Subscribe(_)),
         };
         let needs_timestamp = compiled.needs_timestamp() || matches!(compiled.action, Action::Ddl(_));
         match self.transaction.snapshot.as_ref().filter(|_| !has_own_timestamp) {
-            Some(snapshot) if snapshot.timestamp < loaded_at => {
-                self.timeline.raise_floor(loaded_at);
-                let message =
-                    "could not serialize access because the transaction began before the snapshot of a source";
-                Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Retry the transaction."))
-            }
+            Some(snapshot) if snapshot.timestamp < loaded_at => Err(self.refuse_early_snapshot(loaded_at)),
             Some(_) if has_recency => self.check_awaited_sources(inputs),
             Some(_) => Ok(()),
             None if has_recency && needs_timestamp => {
@@ -124,6 +116,34 @@ impl Session {
                 Ok(())
             }
         }
+    }
+
+    /// Fails with 40001 if `compiled`, the plan that is about to run at `timestamp`, would read a table before its first
+    /// snapshot. It first waits for that, so a first statement can run again. DDL can have changed the plan since
+    /// [`Self::wait_for_sources`].
+    pub(super) async fn require_first_snapshots(&mut self, compiled: &Compiled, timestamp: Timestamp) -> SqlResult<()> {
+        if compiled.source_inputs.tables.is_empty() {
+            return Ok(());
+        }
+        let loaded_at = self.find_load_time(&compiled.source_inputs).await?;
+        if timestamp >= loaded_at {
+            return Ok(());
+        }
+        self.transaction.is_snapshot_before_sources = true;
+        Err(self.refuse_early_snapshot(loaded_at))
+    }
+
+    async fn find_load_time(&mut self, inputs: &SourceInputs) -> SqlResult<Timestamp> {
+        match inputs.loaded_at.get() {
+            Some(timestamp) => Ok(*timestamp),
+            None => Box::pin(self.wait_for_first_snapshots(inputs)).await,
+        }
+    }
+
+    fn refuse_early_snapshot(&mut self, loaded_at: Timestamp) -> SqlError {
+        self.timeline.raise_floor(loaded_at);
+        let message = "could not serialize access because the transaction began before the snapshot of a source";
+        SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Retry the transaction.")
     }
 
     /// Fails unless the transaction has waited for the upstreams of `inputs`.

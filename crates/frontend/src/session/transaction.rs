@@ -62,6 +62,8 @@ pub struct TransactionState {
     pub inputs: BTreeSet<CollectionId>,
     /// Whether a statement has found no meaning at `snapshot`, and has raised the session floor to a time with one.
     pub is_snapshot_before_definitions: bool,
+    /// Whether the last statement has failed because the snapshot precedes the first one of a source.
+    pub is_snapshot_before_sources: bool,
     /// Whether the running queries have selected `snapshot`, so that the client has seen no result of it.
     pub is_snapshot_movable: bool,
     /// The time at which those queries run again. See [`super::aligned_reads`].

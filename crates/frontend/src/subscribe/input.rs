@@ -65,6 +65,8 @@ impl StreamContext {
 #[derive(Clone)]
 pub struct Input {
     pub collection: CollectionId,
+    /// The number of its columns that the plan knows.
+    pub column_count: usize,
     pub mfp: Option<Arc<Mfp>>,
     /// Those of its partitions whose rows can pass `mfp`.
     pub partitions: Vec<PartitionId>,
@@ -81,6 +83,7 @@ impl Input {
         let indexes = item.find_fixed_partition(mfp).map_or(0..item.get_partition_count(), |index| index..index + 1);
         Ok(Self {
             collection: *collection,
+            column_count: mfp.input_arity,
             mfp: (!is_unchanged).then(|| Arc::new(mfp.clone())),
             partitions: indexes.map(|index| PartitionId::new(*collection, index)).collect(),
         })

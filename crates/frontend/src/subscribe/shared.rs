@@ -126,19 +126,23 @@ struct SubscriberGroup {
     starts: Arc<Mutex<RetrySchedule>>,
 }
 
+/// The partitions of a group, and the number of their columns that its plans know. A stream that started before a column was
+/// added can still follow a serving copy without that column.
+type GroupKey = (Vec<PartitionId>, usize);
+
 /// The groups of one frontend.
 #[derive(Default)]
-pub struct SubscriberGroups(Mutex<HashMap<Vec<PartitionId>, Weak<SubscriberGroup>>>);
+pub struct SubscriberGroups(Mutex<HashMap<GroupKey, Weak<SubscriberGroup>>>);
 
 impl SubscriberGroups {
-    fn get_group(&self, partitions: &[PartitionId]) -> Arc<SubscriberGroup> {
-        let mut groups = self.0.lock();
-        groups.get(partitions).and_then(Weak::upgrade).unwrap_or_else(|| {
+    fn get_group(&self, input: &Input) -> Arc<SubscriberGroup> {
+        let (mut groups, key) = (self.0.lock(), (input.partitions.clone(), input.column_count));
+        groups.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             if groups.len() == groups.capacity() {
                 groups.retain(|_, group| group.strong_count() > 0);
             }
             let group = Arc::default();
-            groups.insert(partitions.to_vec(), Arc::downgrade(&group));
+            groups.insert(key, Arc::downgrade(&group));
             group
         })
     }
@@ -207,7 +211,7 @@ impl SubscriptionInput {
         let (context, inputs, alarm) = (stream.context.clone(), stream.inputs.clone(), stream.alarm.clone());
         let sharing = match &*inputs {
             [input] => find_key_filter(input.mfp.as_deref()).map(|filter| Sharing {
-                group: groups.get_group(&input.partitions),
+                group: groups.get_group(input),
                 filter: Arc::new(filter),
                 evaluator: input.mfp.as_deref().cloned().map(MfpEvaluator::new),
                 joins: RetrySchedule::default(),

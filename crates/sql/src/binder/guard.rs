@@ -186,7 +186,7 @@ impl Binder<'_> {
         bind: impl FnOnce(&mut Self) -> SqlResult<ScalarExpr>,
     ) -> SqlResult<ScalarExpr> {
         let (mut operand, guard) = self.bind_with_guard(precondition, bind)?;
-        if let Some(guard) = guard.filter(|_| operand.can_fail_for_row() && !uses_mz_now(&operand)) {
+        if let Some(guard) = guard.filter(|_| operand.can_fail() && !uses_mz_now(&operand)) {
             make_conditional(&mut operand, ScalarExpr::Column(guard));
         }
         Ok(operand)

@@ -13,3 +13,4 @@ SELECT id FROM loads l WHERE EXISTS (SELECT FROM rates r WHERE r.dock = l.dock A
 INSERT INTO rates VALUES (2, 10);
 DELETE FROM rates WHERE dock = 1;
 -- views: off
+SELECT count(*) FROM loads l LEFT JOIN rates r ON r.dock = l.dock AND r.amount = (SELECT 'pg_class'::text)::regclass::oid::int;

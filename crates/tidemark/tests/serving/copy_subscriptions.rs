@@ -88,3 +88,22 @@ async fn subscriptions_get_every_change_once_while_they_move_between_copies_and_
         assert_eq!(query_error(&subscriber.client, &"FETCH ALL changes;".repeat(500)).await.0, "22012");
     }
 }
+
+#[tokio::test]
+async fn subscribers_of_an_added_column_do_not_join_an_older_stream() {
+    let (cluster, client, _) = start_cluster().await;
+    let (frontend, mut subscribers) = (cluster.get_node("frontend-0"), Vec::new());
+    for (query, stream_count) in [("SELECT id FROM scans", 1.0), ("SELECT id, note_1 FROM scans", 2.0)] {
+        for _ in 0..2 {
+            subscribers.push(Subscriber::start(&cluster, query).await);
+        }
+        wait_until(async || {
+            futures::future::join_all(subscribers.iter_mut().map(|subscriber| subscriber.check_contents(&client)))
+                .await;
+            let count = frontend.fetch_metric("tidemark_sql_shared_streams").await;
+            (count == stream_count).then_some(()).ok_or(format!("{count} shared streams"))
+        })
+        .await;
+        query_rows(&client, &format!("ALTER TABLE scans ADD COLUMN note_{stream_count} text")).await;
+    }
+}

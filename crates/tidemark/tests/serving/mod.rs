@@ -4,6 +4,7 @@ mod batches;
 mod copies;
 mod copy_subscriptions;
 mod keyed_subscriptions;
+mod repeated_lookups;
 mod unprepared_reads;
 
 use crate::common::TestCluster;

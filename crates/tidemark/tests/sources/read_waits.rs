@@ -52,7 +52,7 @@ async fn recency_covers_a_transaction_that_begins_with_any_statement() {
     let scripts = [
         "CREATE TABLE copied AS TABLE docks; SELECT sum(load) FROM copied; DROP TABLE copied",
         "BEGIN; COMMENT ON TABLE notes IS 'x'; SELECT sum(load) FROM docks; COMMIT",
-        "BEGIN; LOCK TABLE notes; SELECT sum(load) FROM docks; COMMIT",
+        "BEGIN; LOCK TABLE notes IN ACCESS SHARE MODE; SELECT sum(load) FROM docks; COMMIT",
     ];
     for (load, script) in (100..).zip(scripts.repeat(3)) {
         query_rows(&writer, &format!("UPDATE docks SET load = {load}")).await;
@@ -70,4 +70,22 @@ async fn a_later_statement_does_not_read_a_source_that_was_not_awaited() {
     fixture.upstream.query_rows("ALTER TABLE docks DROP COLUMN load; INSERT INTO docks VALUES (3)").await;
     fixture.wait_for_error("stopped", &[]).await;
     assert_eq!(query_error(&fixture.client, "BEGIN; TABLE notes; TABLE docks").await.0, "55000");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_plan_that_changes_to_a_new_source_waits_for_its_snapshot() {
+    let fixture =
+        Fixture::connect_systems(TestCluster::start_small(), Upstream::start(""), &[DOCKS, PUBLISH_ALL]).await;
+    let (client, writer) = (fixture.cluster.connect(0).await, fixture.upstream.connect().await);
+    query_rows(&writer, "BEGIN; UPDATE docks SET load = load").await;
+    query_rows(&client, "CREATE TABLE docks (id int); PREPARE count_docks AS SELECT count(*) FROM docks").await;
+    query_rows(&client, &format!("DROP TABLE docks; {CREATE_SOURCE}")).await;
+    assert_eq!(query_error(&client, "SET statement_timeout = '300ms'; EXECUTE count_docks").await.0, "57014");
+    let observer = fixture.cluster.connect(0).await;
+    let replace_source = async {
+        query_rows(&observer, &format!("DROP SOURCE tms; {CREATE_SOURCE}")).await;
+        query_rows(&writer, "COMMIT").await;
+    };
+    assert_eq!(tokio::join!(query_rows(&client, "TABLE docks"), replace_source).0.len(), 2);
 }
