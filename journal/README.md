@@ -295,8 +295,12 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C291: a view that enlarges its rows never hydrates on a slow link](bugs/C291-large-snapshot-chunk-never-arrives.md)
 - [C292: a frontend misses the report of lost cuts](bugs/C292-frontend-misses-the-report-of-lost-cuts.md)
 - [C655: a resume token from before a rename is refused under every name](bugs/C655-token-across-a-rename.md)
+- [C657: SET CLUSTER hides a view's history from later grantees](bugs/C657-set-cluster-hides-history.md)
 - [C658: a subscriber does not follow a swap to an equal plain view](bugs/C658-swap-to-an-equal-view.md)
+- [C661: one failing row blocks ALTER](bugs/C661-failing-row-blocks-alter.md)
 - [C664: after `DROP COLUMN`, blind upserts conflict](bugs/C664-upsert-conflicts-after-a-dropped-column.md)
+- [C665: just after a restore, retained times give 72000](bugs/C665-restored-history-is-briefly-refused.md)
+- [C666: after a restore, `SHOW CREATE INDEX` has the names of its creation](bugs/C666-restored-index-has-old-names.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -338,6 +342,17 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D50: full followers stop all tables while a retained view is down](bugs/D50-full-followers-stop-all-tables.md)
 - [D51: the errors of a partitioned view become gaps](bugs/D51-stage-errors-become-gaps.md)
 - [D601: a closed replica reports an empty log](bugs/D601-closed-replica-reports-an-empty-log.md)
+- [D604: a replacement with other columns drops a view with its retained history](bugs/D604-replacement-drops-retained-history.md)
+- [D605: ADD PRIMARY KEY leaves a gap in a view's retained history](bugs/D605-added-key-loses-view-history.md)
+- [D606: a replaced plain view releases the history of its former table](bugs/D606-replaced-plain-view-releases-history.md)
+- [D607: a dropped former input makes another role's view history unreadable](bugs/D607-dropped-former-input-blocks-history.md)
+- [D608: a restore discards the earlier definitions of its backup](bugs/D608-restore-evicts-earlier-definitions.md)
+- [D609: a slow or resumed restore discards the retained history of tables](bugs/D609-slow-restore-expires-history.md)
+- [D610: `pg_dump` lists tables at one timestamp and reads rows at a later one](bugs/D610-dump-lists-tables-before-its-snapshot.md)
+- [D620: one transaction above 1 GiB stops a table's archive and all backups](bugs/D620-large-transaction-stops-archives.md)
+- [D622: a change of a dbt model's materialization destroys the retained history of its dependents](bugs/D622-dbt-materialization-change-drops-dependents.md)
+- [D623: `dbt build --full-refresh` destroys the retained history of the models below a seed](bugs/D623-dbt-full-refresh-drops-live-models.md)
+- [D751: a backup succeeds despite a gap in an archive, and calls itself intact](bugs/D751-backup-does-not-report-gaps.md)
 - [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
 - [K2: damage to the last fsynced batch passes for a torn tail](bugs/K2-damaged-last-batch.md)
 - [K3: a forced rejoin of a coordinator on a rolled-back disk loses cuts](bugs/K3-forced-rejoin-on-an-old-disk.md)
@@ -467,9 +482,16 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W631: the subscriber of a join silently gets another table's column](bugs/W631-added-column-replaces-namesake.md)
 - [W632: a whole-row subscriber keeps its old rows after `RENAME COLUMN`](bugs/W632-whole-row-passes-a-column-rename.md)
 - [W633: the first progress row of a resume precedes the position](bugs/W633-first-progress-row-of-a-resume.md)
+- [W644: after an eviction, AS OF returns another column of a view](bugs/W644-evicted-rename-changes-history.md)
 - [W649: a `LEFT JOIN` evaluates its condition on the value of a skipped subquery](bugs/W649-left-join-fails-on-a-skipped-subquery.md)
+- [W650: the live dbt materializations ignore `sql_header` and enforced contracts](bugs/W650-live-models-ignore-header-and-contract.md)
 - [W651: a portal sees later writes, and `AS OF $1` misses a table of that time](bugs/W651-portal-and-outcome-check.md)
 - [W652: `mz_now()` in an argument of `EXECUTE` is ahead of its transaction](bugs/W652-execute-argument-is-ahead.md)
+- [W760: a transaction gets each row of a partitioned table twice from a prefetch](bugs/W760-prefetch-repeats-rows.md)
+- [W762: a new subscriber gets NULL for an added column from a shared stream](bugs/W762-shared-stream-lacks-added-column.md)
+- [W771: `real_time_recency` has no effect in a transaction that begins with `COPY FROM`](bugs/W771-transaction-with-copy-skips-recency.md)
+- [W772: a prepared statement reads a source's table as empty](bugs/W772-prepared-statement-reads-an-unloaded-table.md)
+- [W773: a waiting statement reads an empty table when its source is created again](bugs/W773-waiting-read-gets-an-empty-replacement.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
@@ -489,7 +511,10 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [X40: a replaced definition is readable through another view](bugs/X40-replaced-view-readable-through-another-view.md)
 - [X602: `SUBSCRIBE ... AS OF` replays definitions that the role may not read](bugs/X602-subscription-replays-forbidden-definition.md)
 - [X603: a subscriber that is behind a swap misses a `REVOKE`](bugs/X603-revocation-behind-a-swap.md)
+- [X604: an evicted definition bypasses a REVOKE](bugs/X604-evicted-definition-bypasses-revoke.md)
 - [X609: the errors of a former definition quote hidden values](bugs/X609-errors-of-former-definitions.md)
+- [X611: an idle subscription survives an evicted OWNER TO](bugs/X611-evicted-owner-change-keeps-subscription.md)
+- [X750: dbt does not revoke the grants of a materialized view](bugs/X750-dbt-keeps-grants-of-materialized-views.md)
 - [The available memory of a cgroup is overestimated](bugs/cgroup-memory-is-overestimated.md)
 - [An unreadable log entry gives a result that openraft forbids](bugs/empty-read-violates-raft-contract.md)
 - [A file size limit ends the node](bugs/file-size-limit-ends-node.md)
