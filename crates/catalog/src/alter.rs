@@ -21,7 +21,14 @@ impl Catalog {
         let move_index =
             |index: &Arc<Item>| (index.id, QualifiedName { item: index.name.item.clone(), ..name.clone() });
         let names = Vec::from_iter(indexes.map(move_index).chain([(id, name.clone())]));
-        names.iter().try_for_each(|(_, name)| self.check_unused_name(name))?;
+        let mut new_names = BTreeSet::new();
+        for (_, name) in &names {
+            self.check_unused_name(name)?;
+            // An earlier release can have left the indexes of one relation in different schemas.
+            if !new_names.insert(name) {
+                return Err(build_duplicate_error(name));
+            }
+        }
         names.into_iter().for_each(|(id, name)| self.write_name(id, name, timestamp));
         Ok(())
     }
@@ -34,7 +41,7 @@ impl Catalog {
     /// Fails unless the schema of `name` exists and has no such item.
     pub(crate) fn check_unused_name(&self, name: &QualifiedName) -> SqlResult<()> {
         if self.require_schema(&name.schema)?.items.contains_key(&name.item) {
-            return Err(SqlError::new(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists", name.item)));
+            return Err(build_duplicate_error(name));
         }
         Ok(())
     }
@@ -149,8 +156,63 @@ impl Catalog {
         })
     }
 
+    /// Applies [`CatalogOp::SupersedeTable`].
+    pub(crate) fn supersede_table(
+        &mut self,
+        id: CollectionId,
+        temporary_name: &str,
+        table: &Table,
+        timestamp: Timestamp,
+    ) -> SqlResult<()> {
+        let old = self.require_item(id)?.clone();
+        let mut new = Item {
+            id: CollectionId(self.next_item_id),
+            inherited_ordinal: Some(old.get_ordinal()),
+            created_at: timestamp,
+            retention_start: 0,
+            renamed_at: 0,
+            revision: Revision::default(),
+            kind: ItemKind::Table(table.clone()),
+            ..Item::clone(&old)
+        };
+        new.create_sql = format_create_table(&new, table);
+        let mut next = self.clone();
+        next.rename_item(id, &QualifiedName { item: temporary_name.to_owned(), ..old.name.clone() }, timestamp)?;
+        next.create_item(new).map(|()| *self = next)
+    }
+
+    /// Returns error 40001 if the missing item `id` is a table that another one has superseded. A retry then finds that.
+    pub(crate) fn find_superseded_error(&self, id: CollectionId) -> Option<SqlError> {
+        let is_successor = |item: &&Arc<Item>| {
+            item.as_table().is_some() && item.inherited_ordinal.is_some_and(|ordinal| ordinal + item.id_offset == id.0)
+        };
+        let successor = self.list_items().find(is_successor)?;
+        Some(build_concurrent_ddl_error(format_args!("table {} got a primary key", successor.name)))
+    }
+
+    /// Applies [`CatalogOp::SetViewEnvironment`].
+    pub(crate) fn set_view_environment(
+        &mut self,
+        id: CollectionId,
+        environment: &ViewEnvironment,
+        timestamp: Timestamp,
+    ) -> SqlResult<()> {
+        self.alter_item(id, timestamp, |item| {
+            // DDL that has copied the previous environment must not commit.
+            item.revision.number += 1;
+            let source = item.get_view_source_mut();
+            *source.ok_or_else(|| SqlError::internal(format!("item {id} is not a view")))?.1 =
+                Some(environment.clone());
+            Ok(())
+        })
+    }
+
     /// Returns the time of a change at `timestamp`. A catalog that only predicts a commit passes an earlier one, such as 0.
     pub(crate) fn to_change_timestamp(&self, timestamp: Timestamp) -> Timestamp {
         timestamp.max(self.get_change_timestamp()).max(1)
     }
+}
+
+fn build_duplicate_error(name: &QualifiedName) -> SqlError {
+    SqlError::new(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists", name.item))
 }

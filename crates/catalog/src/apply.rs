@@ -299,6 +299,30 @@ pub enum CatalogOp {
         /// The text.
         comment: Option<String>,
     },
+    /// Like [`CatalogOp::RebindView`], for a plain view.
+    RebindPlainView {
+        /// The view.
+        id: CollectionId,
+        /// The definition, which has the same text.
+        view: Box<View>,
+    },
+    /// Replaces the environment of a view with one in which its text computes the same rows.
+    SetViewEnvironment {
+        /// The plain or materialized view.
+        id: CollectionId,
+        /// The environment.
+        environment: ViewEnvironment,
+    },
+    /// Creates a table with the next identifier, which takes the name, the object identifier, the owner, the grants and the
+    /// comments of another one. The same transaction must drop that.
+    SupersedeTable {
+        /// The other table.
+        id: CollectionId,
+        /// Its name in its schema until it is dropped.
+        temporary_name: String,
+        /// The definition, whose columns have the same indexes.
+        table: Box<Table>,
+    },
 }
 
 /// The object of a privilege.
@@ -351,6 +375,7 @@ impl Catalog {
             CatalogOp::Restore { .. }
                 | CatalogOp::CreateCluster { .. }
                 | CatalogOp::RebindView { .. }
+                | CatalogOp::RebindPlainView { .. }
                 | CatalogOp::SuspendPasswords
                 | CatalogOp::RequireRole(_)
                 | CatalogOp::Require(_)
@@ -440,6 +465,13 @@ impl Catalog {
             CatalogOp::RebindView { id, view } => {
                 self.modify_item(*id)?.kind = ItemKind::MaterializedView((**view).clone());
             }
+            CatalogOp::RebindPlainView { id, view } => self.modify_item(*id)?.kind = ItemKind::View((**view).clone()),
+            CatalogOp::SetViewEnvironment { id, environment } => {
+                self.set_view_environment(*id, environment, timestamp)?
+            }
+            CatalogOp::SupersedeTable { id, temporary_name, table } => {
+                self.supersede_table(*id, temporary_name, table, timestamp)?;
+            }
             CatalogOp::DropItems { ids, if_exists, cascade } => {
                 if !if_exists {
                     ids.iter().try_for_each(|id| self.require_item(*id).map(drop))?;
@@ -508,7 +540,9 @@ impl Catalog {
 
     /// Returns the item `id`, or the error for an item that was dropped after a statement was bound.
     pub fn require_item(&self, id: CollectionId) -> SqlResult<&Arc<Item>> {
-        self.items.get(&id).ok_or_else(|| build_dropped_item_error(id))
+        self.items
+            .get(&id)
+            .ok_or_else(|| self.find_superseded_error(id).unwrap_or_else(|| build_dropped_item_error(id)))
     }
 
     /// Returns the schema `name`, or the error that it does not exist.
@@ -542,7 +576,7 @@ impl Catalog {
         self.next_oid - 1
     }
 
-    fn create_item(&mut self, item: Item) -> SqlResult<()> {
+    pub(crate) fn create_item(&mut self, item: Item) -> SqlResult<()> {
         self.check_new_item(&item)?;
         self.next_item_id = self.next_item_id.max(item.id.0 + 1);
         let timestamp = item.created_at;

@@ -66,6 +66,7 @@ fn can_grow_catalog(operation: &CatalogOp) -> bool {
     match operation {
         CatalogOp::AddColumn { .. } | CatalogOp::CreateWithId { .. } | CatalogOp::Restore { .. } => true,
         CatalogOp::AlterTable { .. }
+        | CatalogOp::SetViewEnvironment { .. }
         | CatalogOp::SetComment { comment: Some(_), .. }
         | CatalogOp::ReplaceDefinition { .. } => true,
         CatalogOp::Staging(operation) => matches!(operation, crate::StagingOp::Start { .. }),

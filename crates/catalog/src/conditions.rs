@@ -53,6 +53,12 @@ pub enum CatalogCondition {
     RevisionNumber { id: CollectionId, number: u32 },
     /// The item `id` has no other owner than `owner`.
     ItemOwner { id: CollectionId, owner: String },
+    /// `schema` has no other owner than `owner`.
+    SchemaOwner { schema: String, owner: String },
+    /// The collection `id` has this retention.
+    Retention { id: CollectionId, retain_history_ms: u64 },
+    /// The materialized view `id` has this `PARTITIONS` option.
+    PartitionOption { id: CollectionId, partition_count: Option<u32> },
 }
 
 impl CatalogCondition {
@@ -78,6 +84,11 @@ impl Item {
     pub fn build_revision_condition(&self) -> CatalogCondition {
         CatalogCondition::RevisionNumber { id: self.id, number: self.revision.number }
     }
+
+    /// Returns the condition that the item keeps its owner.
+    pub fn build_owner_condition(&self) -> CatalogCondition {
+        CatalogCondition::ItemOwner { id: self.id, owner: self.owner.clone() }
+    }
 }
 
 /// A set of relations that a statement affects without naming each.
@@ -89,6 +100,8 @@ pub enum RelationScope {
     Cluster(ClusterId),
     /// These items and, transitively, the views that depend on them.
     Dependents(BTreeSet<CollectionId>),
+    /// The indexes of a collection.
+    Indexes(CollectionId),
 }
 
 impl Catalog {
@@ -141,6 +154,7 @@ impl Catalog {
                 .filter(|item| item.as_materialized_view().is_some_and(|view| view.cluster == *id))
                 .collect(),
             RelationScope::Dependents(roots) => self.list_transitive_dependents(roots.iter().copied()),
+            RelationScope::Indexes(id) => return self.list_indexes(*id).map(|(index, _)| index.id).collect(),
         };
         items.into_iter().filter(|item| item.as_index().is_none()).map(|item| item.id).collect()
     }
@@ -187,6 +201,7 @@ impl Catalog {
                 check_unchanged(self.list_hidden_tables(user, *id) == *tables, "a privilege of role", user)
             }
             ItemExists(id) if self.items.contains_key(id) => Ok(()),
+            ItemExists(id) if let Some(error) = self.find_superseded_error(*id) => Err(error),
             ItemExists(id) => {
                 let message = format!("the relation with id {id} was dropped or replaced during the transaction");
                 Err(SqlError::new(SqlState::UNDEFINED_TABLE, message))
@@ -199,6 +214,18 @@ impl Catalog {
             ItemOwner { id, owner } => self
                 .get_item(*id)
                 .map_or(Ok(()), |item| check_unchanged(item.owner == *owner, "the owner of", &item.name)),
+            SchemaOwner { schema, owner } => {
+                check_unchanged(self.require_schema(schema)?.owner == *owner, "the owner of schema", schema)
+            }
+            Retention { id, retain_history_ms } => {
+                let item = self.require_item(*id)?;
+                check_unchanged(item.get_retain_history_ms() == *retain_history_ms, "the retention of", &item.name)
+            }
+            PartitionOption { id, partition_count } => {
+                let item = self.require_item(*id)?;
+                let stored_count = item.as_materialized_view().and_then(|view| view.partition_count);
+                check_unchanged(stored_count == *partition_count, "the partition count of", &item.name)
+            }
             Not(negated) if self.check_condition(negated).is_err() => Ok(()),
             Not(_) => Err(build_concurrent_ddl_error("a privilege was granted")),
             RestoreCount(count) if *count == self.restores.count => Ok(()),

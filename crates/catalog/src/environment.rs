@@ -4,6 +4,7 @@
 //! `timestamptz` literal without an offset is. A definition records that. It refers to items and columns by their
 //! identifiers, so a rename changes no other definition.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,16 @@ pub struct ViewEnvironment {
     pub time_zone: TimeZone,
     /// The relations that it names. An unqualified name refers to the first that has the name.
     pub inputs: Vec<ViewInput>,
+    /// The object identifier of each schema that a `regnamespace` literal names.
+    #[serde(default)]
+    pub schema_oids: BTreeMap<String, u32>,
+}
+
+impl ViewEnvironment {
+    /// Creates an environment that names no schema.
+    pub fn new(time_zone: TimeZone, inputs: Vec<ViewInput>) -> Self {
+        Self { time_zone, inputs, schema_oids: BTreeMap::new() }
+    }
 }
 
 /// A relation that a view names.
@@ -30,8 +41,8 @@ pub struct ViewInput {
     pub columns: Vec<String>,
     /// Whether the view reads its rows, rather than naming it only in a `regclass` literal.
     pub is_read: bool,
-    /// What the names stand for. It is `None` for a system relation. In a definition of format 2, it is `None` until the
-    /// item or one of its columns is renamed.
+    /// What the names stand for. It is `None` for a system relation. Format 2 did not store it, so the upgrade
+    /// sets it.
     #[serde(default)]
     pub item: Option<InputItem>,
 }
@@ -56,7 +67,8 @@ impl ViewInput {
     pub fn find_column_name(&self, item: &Item, index: usize) -> Option<&String> {
         match &self.item {
             Some(InputItem { columns, .. }) => self.columns.get(columns.iter().position(|column| *column == index)?),
-            None => self.columns.iter().find(|name| **name == item.get_columns()[index].name),
+            // A dropped column can have the name of a visible one.
+            None => self.columns.iter().find(|name| item.find_column(name) == Some(index)),
         }
     }
 }
@@ -92,13 +104,18 @@ impl Item {
         self.list_visible_columns().find(|(_, column)| column.name == name).map(|(index, _)| index)
     }
 
-    /// Lists the recorded inputs of a view.
-    pub(crate) fn list_inputs_mut(&mut self) -> &mut [ViewInput] {
-        let environment = match &mut self.kind {
-            ItemKind::View(view) => view.environment.as_mut(),
-            ItemKind::MaterializedView(view) => view.environment.as_mut(),
+    /// Returns the text and the recorded environment of a plain or a materialized view.
+    pub fn get_view_source_mut(&mut self) -> Option<(&mut String, &mut Option<ViewEnvironment>)> {
+        match &mut self.kind {
+            ItemKind::View(view) => Some((&mut view.query_sql, &mut view.environment)),
+            ItemKind::MaterializedView(view) => Some((&mut view.query_sql, &mut view.environment)),
             _ => None,
-        };
+        }
+    }
+
+    /// Lists the recorded inputs of a view.
+    pub fn list_inputs_mut(&mut self) -> &mut [ViewInput] {
+        let environment = self.get_view_source_mut().and_then(|(_, environment)| environment.as_mut());
         environment.map_or(&mut [], |environment| &mut environment.inputs)
     }
 

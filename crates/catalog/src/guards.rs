@@ -40,7 +40,15 @@ impl Catalog {
                 let collections = plan.list_collections();
                 let inputs = dependencies.union(&collections).filter_map(|id| self.get_item(*id));
                 let revisions = inputs.map(|input| CatalogOp::Require(input.build_revision_condition()));
-                self.list_column_counts(collections.iter().copied()).map(to_guard).chain(revisions).collect()
+                // Their owners decide where a stored plan has barriers.
+                let inlined = self.sort_dependencies(dependencies.iter().copied(), Item::is_plain_view).into_iter();
+                let inlined = inlined.filter(|item| item.is_plain_view() && kind.get_type() != ItemType::View);
+                let owners = inlined.map(|view| CatalogOp::Require(view.build_owner_condition()));
+                self.list_column_counts(collections.iter().copied())
+                    .map(to_guard)
+                    .chain(revisions)
+                    .chain(owners)
+                    .collect()
             }
             _ => self.list_cascade_conditions(operation).into_iter().map(CatalogOp::Require).collect(),
         }

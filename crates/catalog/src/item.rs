@@ -255,6 +255,16 @@ impl ItemKind {
             Self::Index(_) => ItemType::Index,
         }
     }
+
+    /// See [`Item::get_columns`].
+    pub fn get_columns(&self) -> &[Column] {
+        match self {
+            Self::Table(Table { columns, .. })
+            | Self::MaterializedView(MaterializedView { columns, .. })
+            | Self::View(View { columns, .. }) => columns,
+            Self::Index(_) => &[],
+        }
+    }
 }
 
 impl Item {
@@ -299,12 +309,7 @@ impl Item {
 
     /// Returns the columns, a hidden key included. An index has none.
     pub fn get_columns(&self) -> &[Column] {
-        match &self.kind {
-            ItemKind::Table(Table { columns, .. })
-            | ItemKind::MaterializedView(MaterializedView { columns, .. })
-            | ItemKind::View(View { columns, .. }) => columns,
-            ItemKind::Index(_) => &[],
-        }
+        self.kind.get_columns()
     }
 
     /// Returns the columns that SQL can name, each with its index in the stored row.

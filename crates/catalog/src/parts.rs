@@ -33,16 +33,24 @@ impl Table {
 }
 
 impl Catalog {
-    /// Returns a copy in which the tables that `plan` reads have only the columns that they had when it was bound.
+    /// Returns a copy in which the inputs of `plan` have only the columns that they had when it was bound.
     pub fn restrict_columns(&self, plan: &RelationExpr) -> Self {
         let mut restricted = self.clone();
         for (id, arity) in find_input_arities(plan) {
-            if let Some(item) = restricted.items.get_mut(&id).filter(|item| item.get_columns().len() > arity)
-                && let ItemKind::Table(table) = &mut Arc::make_mut(item).kind
-            {
-                table.truncate_columns(arity);
-                restricted.indexes.remove(&id);
+            let Some(item) = restricted.items.get_mut(&id).filter(|item| item.get_columns().len() > arity) else {
+                continue;
+            };
+            match &mut Arc::make_mut(item).kind {
+                ItemKind::Table(table) => table.truncate_columns(arity),
+                ItemKind::MaterializedView(view) => {
+                    view.columns.truncate(arity);
+                    if view.key_columns.iter().any(|index| *index >= arity) {
+                        view.key_columns.clear();
+                    }
+                }
+                ItemKind::View(_) | ItemKind::Index(_) => {}
             }
+            restricted.indexes.remove(&id);
         }
         restricted
     }

@@ -37,7 +37,7 @@ impl CatalogOp {
     /// Returns the sequence from which the operation takes an identifier, if it does.
     pub fn get_id_kind(&self) -> Option<IdKind> {
         match self {
-            Self::CreateItem { .. } | Self::ReplaceView { .. } => Some(IdKind::Item),
+            Self::CreateItem { .. } | Self::ReplaceView { .. } | Self::SupersedeTable { .. } => Some(IdKind::Item),
             Self::CreateCluster { .. } => Some(IdKind::Cluster),
             Self::CreateSchema { .. } | Self::CreateRole { .. } => Some(IdKind::Oid),
             _ => None,

@@ -1,12 +1,14 @@
 //! The metadata changes of one cut, while the leader collects them.
 
 use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use tidemark_catalog::metadata::{
     Metadata, MetadataChange, MetadataUpdate, NodeDescriptor, NodeStatus, PROCESS_ID_RANGE, Role,
 };
 use tidemark_catalog::{CatalogDependencies, CatalogOp};
 use tidemark_protocol::control::Registration;
+use tidemark_repr::panic_scope::contain_panics;
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_timeline::LostCuts;
 
@@ -70,7 +72,16 @@ impl MetadataDraft {
         if dependencies.operations.is_empty() {
             return Ok(());
         }
-        self.try_push_change(MetadataChange::Ddl(dependencies.operations.clone()))
+        self.try_push_ddl(dependencies.operations.clone())
+    }
+
+    /// Adds a client's DDL. A panic refuses it, because the client would send it to each further leader too.
+    fn try_push_ddl(&mut self, operations: Vec<CatalogOp>) -> SqlResult<()> {
+        // The operations change only a copy of the catalog until all have succeeded.
+        let push_change = AssertUnwindSafe(|| self.try_push_change(MetadataChange::Ddl(operations)));
+        contain_panics(|| catch_unwind(push_change)).unwrap_or_else(|_| {
+            Err(SqlError::internal("the coordinator panicked while applying the DDL, and refused it"))
+        })
     }
 
     /// Adds the changes of `request`. `reset_witnesses` builds the one that depends on the nodes' reports.
@@ -81,7 +92,7 @@ impl MetadataDraft {
     ) -> SqlResult<()> {
         match request {
             ChangeRequest::Register(registration) => self.register_node(registration),
-            ChangeRequest::ExecuteDdl(operations) => self.try_push_change(MetadataChange::Ddl(operations)),
+            ChangeRequest::ExecuteDdl(operations) => self.try_push_ddl(operations),
             ChangeRequest::RecordLostCut { name, seen } => {
                 tracing::error!(node = name, "an ingest worker has stopped because {}", LostCuts { seen });
                 let node = NodeDescriptor { lost_cut: Some(seen), ..self.require_node(&name)?.clone() };
@@ -196,6 +207,23 @@ mod tests {
         let ranges = [("a", 1), ("b", 2), ("c", 5), ("b", 6), ("a", 7)]
             .map(|(name, cycle)| register_frontend(name, cycle * RANGE_COUNT - 2));
         assert_eq!(ranges, [RANGE_COUNT - 1, 0, 1, 0, RANGE_COUNT - 1]);
+    }
+
+    #[test]
+    fn ddl_that_panics_is_refused_and_changes_nothing() {
+        let mut draft = MetadataDraft::new(&Metadata::default(), 0, 1);
+        let create_schema = |name: &str| CatalogOp::CreateSchema {
+            name: name.into(),
+            owner: tidemark_catalog::DEFAULT_ROLE.into(),
+            if_not_exists: false,
+        };
+        // The next identifier overflows, which panics in a test build.
+        let overflow = CatalogOp::CreateWithId { id: u32::MAX, operation: Box::new(create_schema("second")) };
+        let dependencies =
+            CatalogDependencies { operations: vec![create_schema("first"), overflow], ..Default::default() };
+        assert!(draft.commit_transaction(&dependencies).unwrap_err().message.contains("panicked"));
+        assert!(!draft.has_changes());
+        assert_eq!(draft.get_metadata().catalog, Metadata::default().catalog);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::ast::{StatementKind, Step};
 use tidemark_catalog::{CatalogOp, CatalogReadSet, DEFAULT_SCHEMA, Item, RoleIdentity};
 use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, TimeZone};
@@ -321,15 +322,31 @@ pub const LOCK_TAG: &str = "LOCK TABLE";
 #[derive(Clone, Debug, PartialEq)]
 pub enum DdlStep {
     /// Fails with the error if the query, which selects the rows of the table that violate a new constraint, has a row.
-    Validate(tidemark_repr::CollectionId, String, tidemark_repr::SqlError),
+    Validate(tidemark_repr::CollectionId, StepStatement, tidemark_repr::SqlError),
     /// Waits until this materialized view has reached the transaction's timestamp.
     WaitForView(tidemark_repr::CollectionId),
     /// Runs an `INSERT`.
-    Insert(String),
+    Insert(StepStatement),
     /// Runs further DDL.
-    Ddl(String),
-    /// Drops this table once the materialized views that the transaction replaces have stopped reading it.
-    DropAfterCommit(tidemark_repr::CollectionId),
+    Ddl(StepStatement),
+}
+
+/// The statement of a [`DdlStep`], which is bound in the catalog that has the operations of its DDL. It has no SQL text,
+/// because a name in one could mean something else there.
+#[derive(Clone, Debug)]
+pub struct StepStatement(pub std::sync::Arc<crate::Statement>);
+
+impl PartialEq for StepStatement {
+    fn eq(&self, other: &Self) -> bool {
+        matches!((&self.0.kind, &other.0.kind), (StatementKind::Step(left), StatementKind::Step(right)) if left == right)
+    }
+}
+
+impl From<Step> for StepStatement {
+    fn from(step: Step) -> Self {
+        let kind = StatementKind::Step(Box::new(step));
+        Self(std::sync::Arc::new(crate::Statement { kind, text: Box::default(), repeated_parameters: Box::default() }))
+    }
 }
 
 /// A statement that concerns only the session. Setting names are lower case.

@@ -138,7 +138,8 @@ impl Builtin {
         exact_types.chain(&self.argument_types).copied().collect()
     }
 
-    pub(crate) fn get_declaration(&self) -> &'static str {
+    /// Returns the signature of the overload, such as `abs(int4) -> int4`.
+    pub fn get_declaration(&self) -> &'static str {
         self.definition.declaration
     }
 

@@ -5,12 +5,14 @@
 //! guards among the operations. The session also binds the statements again before, which gives their own errors.
 
 use std::sync::Arc;
+
+use futures::future::BoxFuture;
 use tidemark_catalog::{CatalogCapacity, CatalogOp};
 use tidemark_client::ControlClient;
 use tidemark_protocol::write::CommitRequest;
 use tidemark_query::WaitReport;
 use tidemark_repr::{Row, SqlError, SqlResult, SqlState};
-use tidemark_sql::plan::{DdlStep, LOCK_TAG};
+use tidemark_sql::plan::{DdlStep, LOCK_TAG, StepStatement};
 use tokio::time::Instant;
 
 use super::Session;
@@ -24,6 +26,7 @@ use super::staging::Staging;
 use super::transaction::Block;
 use super::write::{CopyData, MAX_RETRY_TIME};
 use crate::protocol::Severity;
+use crate::statement::{Compiled, Parsed};
 
 impl Session {
     /// Runs DDL, and commits the transaction if it is implicit and ends here.
@@ -55,7 +58,7 @@ impl Session {
     }
 
     /// Adds the operations of `prepared` to the transaction, and returns its plan.
-    async fn append_ddl(&mut self, prepared: &Prepared, is_last: bool) -> SqlResult<Arc<crate::statement::Compiled>> {
+    async fn append_ddl(&mut self, prepared: &Prepared, is_last: bool) -> SqlResult<Arc<Compiled>> {
         let snapshot = self.ensure_snapshot().await?;
         let compiled = self.resolve_plan(prepared, &snapshot.catalog)?;
         let plan = get_ddl_plan(&compiled.action)?;
@@ -77,13 +80,24 @@ impl Session {
         self.switch_catalog(&snapshot, ddl).await.map(|()| compiled)
     }
 
-    async fn run_ddl_attempt(&mut self, prepared: &Prepared, is_last: bool) -> SqlResult<()> {
+    /// Runs `prepared` and its steps. Returns its plan, and the number of rows if it is `CREATE TABLE AS`.
+    async fn run_ddl_statement(
+        &mut self,
+        prepared: &Prepared,
+        is_last: bool,
+    ) -> SqlResult<(Arc<Compiled>, Option<u64>)> {
         let compiled = self.append_ddl(prepared, is_last).await?;
         let plan = get_ddl_plan(&compiled.action)?;
         let mut row_count = None;
         for step in &plan.steps {
             row_count = Box::pin(self.run_ddl_step(step)).await?.filter(|_| plan.tag == "CREATE TABLE AS");
         }
+        Ok((compiled, row_count))
+    }
+
+    async fn run_ddl_attempt(&mut self, prepared: &Prepared, is_last: bool) -> SqlResult<()> {
+        let (compiled, row_count) = self.run_ddl_statement(prepared, is_last).await?;
+        let plan = get_ddl_plan(&compiled.action)?;
         if is_last {
             self.commit_changes().await?;
         }
@@ -101,23 +115,20 @@ impl Session {
     async fn run_ddl_step(&mut self, step: &DdlStep) -> SqlResult<Option<u64>> {
         let StatementSnapshot { timestamp, catalog } = self.ensure_snapshot().await?;
         match step {
-            DdlStep::Ddl(text) => {
-                let prepared = self.prepare_step(text).await?;
+            DdlStep::Ddl(statement) => {
+                let prepared = self.prepare_step(statement).await?;
                 self.append_ddl(&prepared, false).await?;
             }
-            DdlStep::DropAfterCommit(table) => {
-                self.transaction.pending_ddl.iter_mut().for_each(|ddl| ddl.obsolete_tables.push(*table))
-            }
-            DdlStep::Insert(text) => {
-                let prepared = self.prepare_step(text).await?;
+            DdlStep::Insert(statement) => {
+                let prepared = self.prepare_step(statement).await?;
                 return Ok(Some(self.buffer_write(&prepared, &Row::EMPTY, CopyData::default()).await?.row_count));
             }
-            DdlStep::Validate(table, text, violation) => {
+            DdlStep::Validate(table, statement, violation) => {
                 // The optimizer must not assume the constraint that is being validated.
                 let (ddl, relaxed) =
                     (self.transaction.pending_ddl.clone(), Arc::new(catalog.without_changed_constraints([*table])));
                 self.transaction.pending_ddl.iter_mut().for_each(|ddl| ddl.catalog = relaxed.clone());
-                let result = match self.prepare_step(text).await {
+                let result = match self.prepare_step(statement).await {
                     Ok(prepared) => self.open_rows(&prepared, &Row::EMPTY).await,
                     Err(error) => Err(error),
                 };
@@ -136,11 +147,8 @@ impl Session {
         Ok(None)
     }
 
-    async fn prepare_step(&mut self, text: &str) -> SqlResult<Arc<Prepared>> {
-        match &*self.frontend.load_script(text).await? {
-            [parsed] => self.prepare_statement(parsed, &[]).await,
-            _ => Err(SqlError::internal("a step of DDL is not one statement")),
-        }
+    async fn prepare_step(&mut self, statement: &StepStatement) -> SqlResult<Arc<Prepared>> {
+        self.prepare_statement(&Parsed::new(statement.0.clone(), None), &[]).await
     }
 
     /// Hydrates the materialized views that `operations` replace, and appends the operation that switches to them.
@@ -200,16 +208,6 @@ impl Session {
         request.dependencies.operations = operations;
         self.commit_request(request).await?;
         self.wait_until_serving(staging).await;
-        if !ddl.obsolete_tables.is_empty() {
-            let drop_tables = CatalogOp::DropItems { ids: ddl.obsolete_tables, if_exists: true, cascade: false };
-            if let Err(error) = self.frontend.node.control.execute_ddl(vec![drop_tables]).await {
-                self.send_notice(
-                    Severity::Notice,
-                    error.state,
-                    &format!("the table without the key remains: {}", error.message),
-                );
-            }
-        }
         Ok(())
     }
 
@@ -224,8 +222,41 @@ impl Session {
             if catalog.get_version() == ddl.base_version || Instant::now() >= retry_deadline {
                 return Err(refusal);
             }
-            ddl = self.connection.wait_for(ddl.repeat_statements(catalog, &self.frontend.node.control)).await??;
+            match self.connection.wait_for(ddl.repeat_statements(catalog, &self.frontend.node.control)).await?? {
+                Some(repeated) => ddl = repeated,
+                None => return self.repeat_with_steps(&ddl, retry_deadline).await,
+            }
         }
+    }
+
+    /// Runs the statements of `ddl` and their steps in a new transaction, and commits that. It retries until `retry_deadline`.
+    fn repeat_with_steps<'a>(
+        &'a mut self,
+        ddl: &'a PendingDdl,
+        retry_deadline: Instant,
+    ) -> BoxFuture<'a, SqlResult<()>> {
+        Box::pin(async move {
+            loop {
+                for DdlSource { parsed, context } in ddl.list_sources() {
+                    let settings = self.settings.take_snapshot();
+                    self.settings.set_bind_context(context.clone());
+                    let result = match self.prepare_statement(parsed, &[]).await {
+                        Ok(prepared) => self.run_ddl_statement(&prepared, false).await,
+                        Err(error) => Err(error),
+                    };
+                    self.settings.restore_snapshot(settings);
+                    result?;
+                }
+                // The commit must not repeat the statements itself.
+                self.transaction.has_read = true;
+                match self.commit_changes().await {
+                    Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && Instant::now() < retry_deadline => {
+                        self.timeline.discard_oracle_answer();
+                    }
+                    result => return result,
+                }
+            }
+        })
     }
 
     fn collect_operations(&self, ddl: &PendingDdl) -> SqlResult<Vec<CatalogOp>> {

@@ -55,8 +55,6 @@ pub struct PendingDdl {
     pub catalog: Arc<Catalog>,
     /// The version of the catalog before the first statement.
     pub base_version: u64,
-    /// See [`DdlStep::DropAfterCommit`](tidemark_sql::plan::DdlStep::DropAfterCommit).
-    pub obsolete_tables: Vec<tidemark_repr::CollectionId>,
     statements: Vec<Arc<DdlStatement>>,
     /// Shared with the copies in savepoints, so that `ROLLBACK TO` loses no reservation.
     reserved_ids: Arc<Mutex<BTreeMap<IdKind, ReservedIds>>>,
@@ -67,7 +65,6 @@ impl PendingDdl {
         Self {
             base_version: catalog.get_version(),
             catalog,
-            obsolete_tables: Vec::new(),
             statements: Vec::new(),
             reserved_ids: Arc::default(),
         }
@@ -153,15 +150,24 @@ impl PendingDdl {
         id.ok_or_else(|| SqlError::internal("a reservation has no identifier"))
     }
 
-    /// Runs the statements again on the later `catalog`, where they can have another effect.
-    pub async fn repeat_statements(self, catalog: Arc<Catalog>, control: &ControlClient) -> SqlResult<Self> {
+    /// Runs the statements again on the later `catalog`, where they can have another effect. Returns `None` if one has steps
+    /// there, which only a session can run.
+    pub async fn repeat_statements(&self, catalog: Arc<Catalog>, control: &ControlClient) -> SqlResult<Option<Self>> {
         let mut repeated = Self::new(catalog);
         for (index, statement) in self.statements.iter().enumerate() {
             let (plan, is_last) =
                 (statement.source.compile_plan(&repeated.catalog)?, index + 1 == self.statements.len());
+            if !plan.steps.is_empty() {
+                return Ok(None);
+            }
             repeated = repeated.append_statement(statement.source.clone(), &plan, is_last, control).await?;
         }
-        Ok(repeated)
+        Ok(Some(repeated))
+    }
+
+    /// Lists the statements in their order.
+    pub fn list_sources(&self) -> impl Iterator<Item = &DdlSource> {
+        self.statements.iter().map(|statement| &statement.source)
     }
 
     /// Fails unless each statement is permitted and has the same effect in the later `catalog`.

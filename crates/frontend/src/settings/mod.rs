@@ -212,6 +212,13 @@ impl Settings {
         self.rollback_state.get_or_insert(previous);
     }
 
+    /// Puts `context` into effect, like `SET LOCAL`.
+    pub fn set_bind_context(&mut self, context: Arc<BindContext>) {
+        let mut snapshot = self.take_snapshot();
+        Arc::make_mut(&mut snapshot.current).bind_context = context;
+        self.restore_snapshot(snapshot);
+    }
+
     /// Keeps or undoes the changes of the transaction.
     pub fn finish_transaction(&mut self, is_committed: bool) {
         let state = match self.rollback_state.take() {

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidemark_catalog::{ItemType, Privilege, RoleOptions};
-use tidemark_repr::ScalarType;
+use tidemark_catalog::{CatalogOp, ItemType, Privilege, QualifiedName, RoleOptions, ViewInput};
+use tidemark_repr::{CollectionId, ScalarType};
 
 use super::{Expr, ObjectName, Query, SelectItem, TableRef, With};
 use crate::Statement;
@@ -24,6 +24,30 @@ pub(crate) enum StatementKind {
     Show(Show),
     Session(SessionCommand),
     Ddl(Box<Ddl>),
+    Step(Box<Step>),
+}
+
+/// A statement that the binder derives from DDL.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Step {
+    /// Selects a row of `table` that has the `violation`.
+    FindViolation { table: CollectionId, violation: Violation },
+    /// Inserts the result of `query`, whose names mean `inputs`.
+    InsertQuery { table: QualifiedName, query: Box<Query>, inputs: Vec<ViewInput> },
+    /// Applies one operation.
+    Apply(CatalogOp),
+    /// Inserts the rows of `source` into the table that has superseded it.
+    CopyRows { source: CollectionId, target: QualifiedName },
+    /// Moves the indexes and the views of `source` to the table that has superseded it.
+    MoveDependents { source: CollectionId, target: QualifiedName },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Violation {
+    /// The stored column with this index is NULL.
+    Null(usize),
+    /// The check with this name is false.
+    Check(String),
 }
 
 /// `INSERT`, `UPDATE` or `DELETE`.
@@ -264,7 +288,6 @@ pub(crate) struct CreateTableAs {
     pub columns: Vec<String>,
     pub retain_history_ms: u64,
     pub query: Box<Query>,
-    pub query_sql: String,
     pub with_data: bool,
 }
 
@@ -344,7 +367,7 @@ pub(crate) struct CreateView {
 pub(crate) struct ViewOptions {
     pub retain_history_ms: Option<u64>,
     pub partition_count: Option<u32>,
-    pub is_security_barrier: bool,
+    pub is_security_barrier: Option<bool>,
     pub time_zone: Option<tidemark_repr::TimeZone>,
-    pub inputs: Vec<tidemark_catalog::ViewInput>,
+    pub inputs: Vec<ViewInput>,
 }

@@ -12,6 +12,20 @@ use super::dependents::{build_redefinition, check_has_environment};
 use super::names::build_permission_error;
 use crate::ast::{AlterAction, ColumnAction, CommentTarget, Constraint, ObjectName, SchemaAction};
 
+/// Returns when `action` runs among those of one statement. The order is PostgreSQL's, and within a pass that of the text.
+fn get_pass(action: &AlterAction) -> u8 {
+    match action {
+        AlterAction::DropConstraint { .. } => 0,
+        AlterAction::AlterColumn { action, .. } => match action {
+            ColumnAction::Drop { .. } | ColumnAction::SetDefault(None) | ColumnAction::SetNullable(true) => 0,
+            ColumnAction::SetType(_) => 1,
+            _ => 3,
+        },
+        AlterAction::AddColumn { .. } => 2,
+        _ => 3,
+    }
+}
+
 impl Binder<'_> {
     pub(super) fn bind_alter_item(
         &mut self,
@@ -33,10 +47,12 @@ impl Binder<'_> {
         };
         self.check_item_ownership(item)?;
         let (mut changes, mut catalog) = (Changes::default(), self.catalog.read_all().clone());
-        let (keys, actions): (Vec<_>, Vec<_>) = actions
+        let (keys, mut actions): (Vec<_>, Vec<_>) = actions
             .iter()
             .partition(|action| matches!(action, AlterAction::AddConstraint(Constraint::PrimaryKey { .. })));
+        actions.sort_by_key(|action| get_pass(action));
         for action in actions {
+            self.record_definition_conditions(item, action);
             let next = self.bind_alter_action(catalog.require_item(item.id)?, action)?;
             catalog.apply_all(&next.operations, 0)?;
             changes.append(next);
@@ -47,7 +63,8 @@ impl Binder<'_> {
             }
         }
         let altered = catalog.require_item(item.id)?;
-        if altered.revision != item.revision || altered.get_columns() != item.get_columns() {
+        let is_transferred_view = altered.owner != item.owner && item.get_view_parts().is_some();
+        if altered.revision != item.revision || altered.get_columns() != item.get_columns() || is_transferred_view {
             self.catalog.record_condition(item.build_revision_condition());
             self.append_dependent_changes(item.id, &mut changes.operations)?;
         }
@@ -55,6 +72,17 @@ impl Binder<'_> {
             self.append_key_steps(item.id, &keys, &mut changes)?;
         }
         Ok(changes)
+    }
+
+    /// Requires the definition of `item` if it decides what `action` does, which can be nothing.
+    pub(super) fn record_definition_conditions(&self, item: &Item, action: &AlterAction) {
+        use AlterAction::*;
+        if !matches!(action, SetRetainHistory(_) | SetPartitionCount(_) | Rename(_) | SetSchema(_) | SetOwner(_)) {
+            self.catalog.record_condition(item.build_revision_condition());
+            for (table, column_count) in self.catalog.read_all().list_column_counts([item.id]) {
+                self.catalog.record_condition(CatalogCondition::ColumnCount { table, column_count });
+            }
+        }
     }
 
     /// `item` has the effects of the statement's earlier actions.
@@ -106,17 +134,17 @@ impl Binder<'_> {
 
     fn bind_rename(&self, item: &Item, name: QualifiedName) -> SqlResult<Changes> {
         self.check_schema_privilege(&name.schema, Privilege::Create)?;
-        let mut changes = self.prepare_rename(item)?;
+        let mut changes = self.prepare_rename(item, &name.item)?;
         changes.operations.push(CatalogOp::RenameItem { id: item.id, name });
         Ok(changes)
     }
 
-    /// Returns the changes after which no stored text needs the name of `item`.
-    fn prepare_rename(&self, item: &Item) -> SqlResult<Changes> {
+    /// Returns the changes after which no stored text needs the schema of `item`, or another name than `new_name`.
+    fn prepare_rename(&self, item: &Item, new_name: &str) -> SqlResult<Changes> {
         self.catalog.read_all().list_dependents(item.id).try_for_each(|view| check_has_environment(view))?;
         let Some(stored) = item.as_table() else { return Ok(Changes::default()) };
         let mut table = Box::new(stored.clone());
-        rewrite_checks(&mut table, None)?;
+        rewrite_checks(item, &mut table, new_name, None)?;
         self.catalog.record_condition(item.build_revision_condition());
         Ok(if *table == *stored { Changes::default() } else { CatalogOp::AlterTable { id: item.id, table }.into() })
     }
@@ -168,6 +196,8 @@ impl Binder<'_> {
         let (renamed_schemas, operation) = match action {
             SchemaAction::SetOwner(owner) => {
                 let previous_owner = &catalog.require_schema(name)?.owner;
+                let (schema, guarded_owner) = (name.to_owned(), previous_owner.clone());
+                self.catalog.record_condition(CatalogCondition::SchemaOwner { schema, owner: guarded_owner });
                 return self.bind_set_owner(
                     GrantTarget::Schema(name.to_owned()),
                     previous_owner,
@@ -189,8 +219,8 @@ impl Binder<'_> {
         for schema in renamed_schemas {
             self.catalog.find_schema_oid(schema);
             self.catalog.record_condition(catalog.build_scope_condition(RelationScope::Schema(schema.to_owned())));
-            for id in catalog.require_schema(schema)?.items.values() {
-                changes.append(self.prepare_rename(catalog.require_item(*id)?)?);
+            for (name, id) in &catalog.require_schema(schema)?.items {
+                changes.append(self.prepare_rename(catalog.require_item(*id)?, name)?);
             }
         }
         changes.operations.push(operation);

@@ -3,16 +3,18 @@
 //! No action rewrites a stored row. A new constraint is validated by a query in the same transaction, so a concurrent write that
 //! violates it conflicts with the commit. A write that commits later has the table's revision among its conditions.
 
-use tidemark_catalog::{Catalog, CatalogOp, Item, Table, format_name};
-use tidemark_expr::{ScalarExpr, quote_identifier};
+use tidemark_catalog::{Catalog, CatalogOp, Item, StoredExpr, Table};
+use tidemark_expr::{RelationExpr, ScalarExpr, quote_identifier};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::Binder;
 use super::ddl::Changes;
-use super::dependents::{bind_for_analysis, check_has_environment, is_widening};
+use super::dependents::{bind_for_analysis, check_has_environment};
+use super::literal_casts::{add_real_casts, has_widened_real};
 use super::table::{check_columns, to_column};
-use crate::ast::{AlterAction, ColumnAction, ColumnDefinition, Constraint, ObjectName};
-use crate::parser::{Reference, rewrite_references};
+use super::widening::is_widening;
+use crate::ast::{AlterAction, ColumnAction, ColumnDefinition, Constraint, Expr, ObjectName, Step, Violation};
+use crate::parser::{Reference, parse_expression, rewrite_references};
 use crate::plan::DdlStep;
 
 /// Returns the index in the stored row of the column `name` of `item`.
@@ -33,11 +35,20 @@ fn build_member_error(state: SqlState, kind: &str, name: &str, item: &Item, pred
     SqlError::new(state, format!("{kind} \"{name}\" of relation \"{}\" {predicate}", item.name.item))
 }
 
-/// Removes the table's name from the columns in the texts of its checks, and applies the `rename` of a column.
-pub(super) fn rewrite_checks(table: &mut Table, rename: Option<(&str, &str)>) -> SqlResult<()> {
+/// Rewrites the checks in `table`, a copy of the definition of `item`, for the `rename` of a column and for `table_name`. A column
+/// loses its qualifier, and a whole-row reference becomes `table_name.*`, which no column can hide.
+pub(super) fn rewrite_checks(
+    item: &Item,
+    table: &mut Table,
+    table_name: &str,
+    rename: Option<(&str, &str)>,
+) -> SqlResult<()> {
     for check in &mut table.checks {
         check.predicate.sql = rewrite_references(&check.predicate.sql, false, |reference| {
-            let Reference::Column(relation, Some(name)) = reference else { return None };
+            let Reference::Column(relation, name) = reference else { return None };
+            let Some(name) = name.as_ref().filter(|name| item.find_column(name).is_some()) else {
+                return Some(format!("{}.*", quote_identifier(table_name)));
+            };
             let new_name = rename.filter(|(old, _)| old == name).map(|(_, new)| new);
             Some(quote_identifier(new_name.or(relation.as_ref().map(|_| name.as_str()))?).to_string())
         })?;
@@ -52,8 +63,18 @@ fn names_column(expression_sql: &str, column: &str) -> bool {
     rewrite_references(expression_sql, false, remove_column).is_ok_and(|rest| rest != expression_sql)
 }
 
-fn build_validation(item: &Item, violation: &str, error: SqlError) -> DdlStep {
-    DdlStep::Validate(item.id, format!("SELECT 1 FROM {} WHERE {violation} LIMIT 1", format_name(&item.name)), error)
+/// Returns the step that fails if the column `index` of `item`, which is called `name`, has a NULL.
+fn build_null_validation(item: &Item, index: usize, name: &str) -> DdlStep {
+    let error = build_member_error(SqlState::NOT_NULL_VIOLATION, "column", name, item, "contains null values");
+    DdlStep::Validate(item.id, Step::FindViolation { table: item.id, violation: Violation::Null(index) }.into(), error)
+}
+
+/// Returns the step that fails if a row of `item` violates its check `name`.
+fn build_check_validation(item: &Item, name: &str) -> DdlStep {
+    let error =
+        build_member_error(SqlState::CHECK_VIOLATION, "check constraint", name, item, "is violated by some row");
+    let violation = Violation::Check(name.to_owned());
+    DdlStep::Validate(item.id, Step::FindViolation { table: item.id, violation }.into(), error)
 }
 
 fn find_constraint_name<'a>(table: &'a mut Table, name: &str) -> Option<&'a mut String> {
@@ -74,7 +95,7 @@ impl Binder<'_> {
         let mut steps = Vec::new();
         match action {
             AlterAction::AddColumn { column, if_not_exists } => {
-                return self.bind_add_column(item, column, *if_not_exists);
+                return self.bind_add_column(item, table, column, *if_not_exists);
             }
             AlterAction::AlterColumn { name, action } => match (resolve_column(item, name), action) {
                 (Err(error), ColumnAction::Drop { if_exists: true, .. }) => {
@@ -84,14 +105,7 @@ impl Binder<'_> {
             },
             AlterAction::AddConstraint(Constraint::Check { name, predicate }) => {
                 let check = self.bind_check(&ObjectName::from(&item.name), table, name.as_deref(), predicate)?;
-                let error = build_member_error(
-                    SqlState::CHECK_VIOLATION,
-                    "check constraint",
-                    &check.name,
-                    item,
-                    "is violated by some row",
-                );
-                steps.push(build_validation(item, &format!("NOT ({})", predicate.sql), error));
+                steps.push(build_check_validation(item, &check.name));
                 table.checks.push(check);
             }
             AlterAction::DropConstraint { name, .. } | AlterAction::RenameConstraint { name, .. }
@@ -116,19 +130,19 @@ impl Binder<'_> {
         Ok(Changes { steps, ..CatalogOp::AlterTable { id: item.id, table: Box::new(table.clone()) }.into() })
     }
 
-    /// Applies `action` to the column `index` of `table`, and returns the validation that it needs.
+    /// Applies `action` to the column `index` of `table`, and returns the validations that it needs.
     fn bind_column_action(
         &mut self,
         item: &Item,
         table: &mut Table,
         index: usize,
         action: &ColumnAction,
-    ) -> SqlResult<Option<DdlStep>> {
+    ) -> SqlResult<Vec<DdlStep>> {
         let (name, is_key) = (&item.get_columns()[index].name, table.key_columns.contains(&index));
         match action {
             ColumnAction::Rename(new_name) => {
                 rename_column(item, &mut table.columns[index], new_name)?;
-                rewrite_checks(table, Some((name, new_name)))?;
+                rewrite_checks(item, table, &item.name.item, Some((name, new_name)))?;
             }
             ColumnAction::Drop { .. } if is_key => {
                 return Err(SqlError::unsupported("dropping a column of the primary key"));
@@ -138,7 +152,7 @@ impl Binder<'_> {
                 (table.columns[index].nullable, table.defaults[index]) = (true, None);
                 table.checks.retain(|check| !names_column(&check.predicate.sql, name));
             }
-            ColumnAction::SetType(target) => self.widen_column(item, table, index, *target)?,
+            ColumnAction::SetType(target) => return self.widen_column(item, table, index, *target),
             ColumnAction::SetDefault(default) => {
                 table.defaults[index] = self.bind_default(default.as_ref(), &table.columns[index])?
             }
@@ -148,16 +162,22 @@ impl Binder<'_> {
             }
             ColumnAction::SetNullable(is_nullable) => {
                 if std::mem::replace(&mut table.columns[index].nullable, *is_nullable) && !is_nullable {
-                    let error =
-                        build_member_error(SqlState::NOT_NULL_VIOLATION, "column", name, item, "contains null values");
-                    return Ok(Some(build_validation(item, &format!("{} IS NULL", quote_identifier(name)), error)));
+                    return Ok(vec![build_null_validation(item, index, name)]);
                 }
             }
         }
-        Ok(None)
+        Ok(Vec::new())
     }
 
-    fn widen_column(&mut self, item: &Item, table: &mut Table, index: usize, target: ScalarType) -> SqlResult<()> {
+    /// Returns the validations of the checks on the column, whose operators can change with its type.
+    fn widen_column(
+        &mut self,
+        item: &Item,
+        table: &mut Table,
+        index: usize,
+        target: ScalarType,
+    ) -> SqlResult<Vec<DdlStep>> {
+        let before = table.clone();
         let source = std::mem::replace(&mut table.columns[index].scalar_type, target);
         if !is_widening(source, target) {
             let hint = "Add a column of the new type, fill it with UPDATE, drop the old one and rename the new one.";
@@ -165,12 +185,41 @@ impl Binder<'_> {
                 SqlError::unsupported(format_args!("changing a column from {source} to {target}")).with_hint(hint)
             );
         }
-        self.rebind_table(item, table).map(drop)
+        if has_widened_real(&before.columns, &table.columns) {
+            self.keep_table_literal_types(item, &before, table, index);
+        }
+        let checks = self.rebind_table(item, table)?.checks.into_iter();
+        let checks =
+            checks.filter(|check| source != target && check.predicate.expression.list_columns().contains(&index));
+        Ok(checks.map(|check| build_check_validation(item, &check.name)).collect())
+    }
+
+    /// Keeps the values of the literals in `table`, which is `before` with `double precision` for the `real` column `index`.
+    fn keep_table_literal_types(&self, item: &Item, before: &Table, table: &mut Table, index: usize) {
+        let bind_check = |table: &Table, sql: &str| {
+            let mut binder = Binder::new(self.catalog.create_nested(self.context, &[]), self.context, "");
+            let predicate =
+                binder.bind_check_predicate(&parse_expression(sql).ok()?, ObjectName::from(&item.name), table);
+            Some(RelationExpr::new_unit().map(vec![predicate.ok()?]))
+        };
+        let after = table.clone();
+        for StoredExpr { sql, .. } in table.checks.iter_mut().map(|check| &mut check.predicate) {
+            if let Some(rewritten) = add_real_casts(sql, |sql| bind_check(before, sql), |sql| bind_check(&after, sql)) {
+                *sql = rewritten;
+            }
+        }
+        // As in PostgreSQL, a string has taken the column's type, whereas a number is converted at each assignment.
+        if let Some(StoredExpr { sql, .. }) = &mut table.defaults[index]
+            && matches!(parse_expression(sql), Ok(Expr::String(_)))
+        {
+            sql.push_str("::real");
+        }
     }
 
     fn bind_add_column(
         &mut self,
         item: &Item,
+        stored: &Table,
         definition: &ColumnDefinition,
         if_not_exists: bool,
     ) -> SqlResult<Changes> {
@@ -187,20 +236,24 @@ impl Binder<'_> {
                 _ => return Err(SqlError::unsupported("ADD COLUMN with a DEFAULT that is not a constant")),
             };
         let needs_empty_table = !column.nullable && existing_value.get_datum(0).is_null();
+        let mut table = Box::new(stored.clone());
+        if column.name == item.name.item {
+            rewrite_checks(item, &mut table, &item.name.item, None)?;
+        }
+        let rewrite = (*table != *stored).then(|| CatalogOp::AlterTable { id: item.id, table: table.clone() });
         let mut changes = Changes::default();
-        if let Some(mut table) = item.as_table().filter(|_| needs_empty_table).cloned().map(Box::new) {
+        if needs_empty_table {
             // The rows of earlier times have NULL, so the column gets its constraint in a second step.
             table.columns.push(column.clone());
             table.defaults.push(default.clone());
             column.nullable = true;
-            let error =
-                build_member_error(SqlState::NOT_NULL_VIOLATION, "column", &column.name, item, "contains null values");
             changes = Changes {
-                steps: vec![build_validation(item, "true", error)],
+                steps: vec![build_null_validation(item, item.get_columns().len(), &column.name)],
                 ..CatalogOp::AlterTable { id: item.id, table }.into()
             };
         }
-        changes.operations.insert(0, CatalogOp::AddColumn { table: item.id, column, default, existing_value });
+        let addition = CatalogOp::AddColumn { table: item.id, column, default, existing_value };
+        changes.operations.splice(..0, rewrite.into_iter().chain([addition]));
         Ok(changes)
     }
 

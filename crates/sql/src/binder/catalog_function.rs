@@ -280,12 +280,16 @@ impl Binder<'_> {
             return Ok(oid);
         }
         let name = parse_object_name(text)?;
-        self.stored.has_schema_oid |= target == RegNamespace;
         match target {
             RegClass => self.resolve_relation_oid(&name),
-            RegNamespace => self.catalog.find_schema_oid(&name.name).ok_or_else(|| {
-                SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
-            }),
+            RegNamespace => {
+                let recorded_oid = self.stored.schema_oids.get(&name.name).copied();
+                let oid = recorded_oid.or_else(|| self.catalog.find_schema_oid(&name.name)).ok_or_else(|| {
+                    SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
+                })?;
+                self.stored.schema_oids.insert(name.name, oid);
+                Ok(oid)
+            }
             _ => find_procedure_oid(&name.name).ok_or_else(|| {
                 SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("function \"{name}\" does not exist"))
             }),

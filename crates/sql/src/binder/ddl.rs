@@ -76,7 +76,7 @@ fn get_tag(ddl: &Ddl) -> &'static str {
 }
 
 /// Returns `stem_suffix`, shortened to a valid identifier, with the smallest number that makes it unused.
-pub(super) fn generate_name(stem: &str, suffix: &str, is_used: impl Fn(&str) -> bool) -> String {
+pub(crate) fn generate_name(stem: &str, suffix: &str, is_used: impl Fn(&str) -> bool) -> String {
     let build = |number: usize| {
         let ending = if number == 0 { format!("_{suffix}") } else { format!("_{suffix}{number}") };
         format!("{}{ending}", &stem[..stem.floor_char_boundary(MAX_IDENTIFIER_BYTES - ending.len())])
@@ -87,16 +87,18 @@ pub(super) fn generate_name(stem: &str, suffix: &str, is_used: impl Fn(&str) -> 
 impl Binder<'_> {
     pub(super) fn bind_ddl(&mut self, ddl: &Ddl) -> SqlResult<DdlPlan> {
         self.catalog.is_ddl = true;
-        let Changes { operations, notices, steps } = self.bind_changes(ddl)?;
+        let changes = self.bind_changes(ddl)?;
+        self.finish_ddl(changes, get_tag(ddl))
+    }
+
+    pub(super) fn finish_ddl(&self, changes: Changes, tag: &'static str) -> SqlResult<DdlPlan> {
+        let Changes { operations, notices, steps } = changes;
         if self.has_parameters {
-            return Err(SqlError::new(
-                SqlState::UNDEFINED_PARAMETER,
-                format!("{} cannot have parameters", get_tag(ddl)),
-            ));
+            return Err(SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("{tag} cannot have parameters")));
         }
         check_definition_size(&operations, self.statement_text)?;
         let conditions = self.catalog.get_read_set().list_conditions().cloned().collect();
-        Ok(DdlPlan { operations, conditions, tag: get_tag(ddl), notices, steps })
+        Ok(DdlPlan { operations, conditions, tag, notices, steps })
     }
 
     fn bind_changes(&mut self, ddl: &Ddl) -> SqlResult<Changes> {

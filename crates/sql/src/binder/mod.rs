@@ -18,6 +18,8 @@ mod from;
 mod function;
 mod grouping;
 mod guard;
+mod integral;
+mod literal_casts;
 mod literal_offsets;
 mod names;
 mod order;
@@ -25,8 +27,11 @@ mod parameters;
 mod postponement;
 mod primary_key;
 mod privilege_function;
+mod qualifiers;
 mod query;
 mod record;
+mod repair;
+mod replacement;
 mod rewrite;
 mod roles;
 mod schema_oids;
@@ -36,11 +41,13 @@ mod select;
 mod size;
 mod source;
 mod statement;
+mod steps;
 mod stored;
 mod subquery;
 mod table;
 mod upgrade;
 mod view;
+mod widening;
 mod window;
 mod with;
 mod write;
@@ -48,8 +55,9 @@ mod write;
 use std::collections::{BTreeMap, BTreeSet};
 
 use catalog_reader::CatalogReader;
-pub use dependents::is_widening;
+pub(crate) use ddl::generate_name;
 pub(crate) use literal_offsets::add_literal_offsets;
+pub(crate) use qualifiers::find_qualified_input;
 use scope::{Frame, ScopeColumn};
 use size::check_expression_height;
 pub(crate) use size::{check_plan_size, count_nodes, count_plan_nodes};
@@ -60,8 +68,9 @@ use tidemark_catalog::{Catalog, CatalogReadSet};
 use tidemark_expr::{CastContext, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult, SqlState};
 pub use upgrade::list_upgrade_operations;
+pub use widening::is_widening;
 
-use crate::ast::WindowSpec;
+use crate::ast::{StatementKind, Step, WindowSpec};
 use crate::limits::{MAX_COPIED_NODE_COUNT, MAX_RELATION_COUNT, build_limit_error};
 use crate::logical::{ColumnId, Lowering, Node, Operator};
 use crate::{BindContext, BoundStatement, Statement};
@@ -103,9 +112,13 @@ fn bind_with_reader<'a>(
     statement: &'a Statement,
     parameter_hints: &[Option<ScalarType>],
 ) -> SqlResult<BoundStatement> {
+    let inputs = match &statement.kind {
+        StatementKind::Step(step) if let Step::InsertQuery { inputs, .. } = &**step => &inputs[..],
+        _ => &[],
+    };
     let create_binder = |parameter_types| Binder {
         parameter_types,
-        ..Binder::new(reader.create_nested(context, &[]), context, &statement.text)
+        ..Binder::new(reader.create_nested(context, inputs), context, &statement.text)
     };
     let mut binder = create_binder(parameter_hints.iter().map(|hint| hint.unwrap_or(ScalarType::Unknown)).collect());
     let is_untyped = |index: &usize| binder.parameter_types.get(*index).is_none_or(|hint| *hint == ScalarType::Unknown);

@@ -100,6 +100,8 @@ impl<'a> Binder<'a> {
     /// Fails unless the user owns `item` and may use its schema.
     pub(super) fn check_item_ownership(&self, item: &Item) -> SqlResult<()> {
         self.check_schema_privilege(&item.name.schema, Privilege::Usage)?;
+        // The search path can find the item in another schema too, but the operations contain this one.
+        self.catalog.record_condition(CatalogCondition::ItemName { name: item.name.clone(), id: Some(item.id) });
         self.check_item_owner(item)
     }
 
@@ -107,7 +109,7 @@ impl<'a> Binder<'a> {
     pub(super) fn check_item_owner(&self, item: &Item) -> SqlResult<()> {
         // Earlier releases stored the creator of an index as its owner.
         let owner = self.find_index_owner(&item.kind).unwrap_or(&item.owner);
-        self.catalog.record_condition(CatalogCondition::ItemOwner { id: item.id, owner: item.owner.clone() });
+        self.catalog.record_condition(item.build_owner_condition());
         let (user, owner) = (self.context.user.name.clone(), owner.to_owned());
         if self.catalog.check_condition(CatalogCondition::Ownership { user, owner }).is_err() {
             return Err(build_permission_error(format!(

@@ -1,21 +1,49 @@
 //! `ALTER TABLE ... ADD PRIMARY KEY`.
 //!
-//! A table is stored by its key. So the transaction moves the rows to a new table, and gives that the name, the dependents,
-//! the grants and the comments of the old one.
+//! A table is stored by its key. So one transaction supersedes it with a new table, copies the rows, moves the indexes and the
+//! views, and drops the old table. The columns keep their indexes, so no text is printed or rewritten.
 
-use tidemark_catalog::{ItemKind, PUBLIC_ROLE, QualifiedName, RelationScope, format_create_table, format_name};
-use tidemark_expr::quote_identifier;
-use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
+use std::sync::Arc;
 
+use tidemark_catalog::{
+    CatalogCondition, CatalogOp, Index, Item, ItemKind, Privilege, QualifiedName, RelationScope, Table,
+};
+use tidemark_expr::{Finishing, ScalarExpr};
+use tidemark_repr::{CollectionId, Row, SqlError, SqlResult, SqlState};
+
+use super::Binder;
 use super::ddl::{Changes, generate_name};
+use super::dependents::{build_redefinition, check_has_environment, has_failing_plan};
 use super::table::resolve_key_columns;
-use super::{Binder, add_literal_offsets};
-use crate::ast::{AlterAction, Constraint};
-use crate::definition::format_definition;
-use crate::plan::DdlStep;
+use super::upgrade::rebind_definition;
+use crate::ast::{AlterAction, Constraint, Step};
+use crate::definition::format_create_index;
+use crate::plan::{DdlStep, InsertPlan, OnConflict};
+
+/// Returns `table` with the primary key `key_columns` instead of its hidden one, and without a history.
+fn build_keyed_table(table: &Table, key_columns: Vec<usize>, key_name: String) -> Table {
+    let mut keyed = Table {
+        key_columns,
+        key_name,
+        hidden_key: None,
+        padding: Row::default(),
+        column_timestamps: Vec::new(),
+        formerly_nullable_columns: Default::default(),
+        ..table.clone()
+    };
+    if let Some(index) = table.hidden_key.filter(|index| index + 1 < table.columns.len()) {
+        keyed.dropped_columns.insert(index);
+        keyed.columns[index].nullable = true;
+    } else {
+        keyed.columns.pop();
+        keyed.defaults.pop();
+    }
+    keyed.key_columns.iter().for_each(|index| keyed.columns[*index].nullable = false);
+    keyed
+}
 
 impl Binder<'_> {
-    /// Appends the steps that give the table `id` the only one of `keys`, after the other `changes` of the statement.
+    /// Appends what gives the table `id` the only one of `keys`, after the other `changes` of the statement.
     pub(super) fn append_key_steps(
         &self,
         id: CollectionId,
@@ -23,7 +51,10 @@ impl Binder<'_> {
         changes: &mut Changes,
     ) -> SqlResult<()> {
         let mut catalog = self.catalog.read_all().clone();
-        self.catalog.record_condition(catalog.build_scope_condition(RelationScope::Dependents([id].into())));
+        let stored = catalog.require_item(id)?;
+        self.catalog
+            .record_condition(CatalogCondition::Retention { id, retain_history_ms: stored.get_retain_history_ms() });
+        self.record_definition_conditions(stored, keys[0]);
         catalog.apply_all(&changes.operations, 0)?;
         let item = catalog.require_item(id)?;
         catalog.check_no_source(id)?;
@@ -37,74 +68,92 @@ impl Binder<'_> {
             let error = SqlError::unsupported("ADD PRIMARY KEY on a table with retained history");
             return Err(error.with_hint("The table's history would be lost. RESET (RETAIN HISTORY) first."));
         }
+        // PostgreSQL needs this privilege for the index of the key.
+        self.check_schema_privilege(&item.name.schema, Privilege::Create)?;
         let (indexes, visible): (Vec<_>, Vec<_>) =
             item.list_visible_columns().map(|(index, column)| (index, column.clone())).unzip();
-        let mut keyed = add_literal_offsets(&catalog, item, table);
-        keyed.key_columns = resolve_key_columns(&visible, columns, "the primary key")?
-            .into_iter()
-            .map(|position| indexes[position])
-            .collect();
-        keyed.key_name = key_name.clone().unwrap_or_else(|| generate_name(&item.name.item, "pkey", |_| false));
-        keyed.hidden_key = None;
-        let old_item =
-            generate_name(&item.name.item, "without_key", |name| catalog.find_item(&item.name.schema, name).is_some());
-        let (name, old_name) =
-            (format_name(&item.name), format_name(&QualifiedName { item: old_item.clone(), ..item.name.clone() }));
+        let positions = resolve_key_columns(&visible, columns, "the primary key")?;
+        let key_name = key_name.clone().unwrap_or_else(|| generate_name(&item.name.item, "pkey", |_| false));
+        let table =
+            build_keyed_table(table, positions.into_iter().map(|position| indexes[position]).collect(), key_name);
+        let is_used = |name: &str| self.catalog.find_item(&item.name.schema, name).is_some();
+        let temporary_name = generate_name(&item.name.item, "without_key", is_used);
+        let supersession = CatalogOp::SupersedeTable { id, temporary_name, table: Box::new(table) };
+        let removal = CatalogOp::DropItems { ids: vec![id], if_exists: false, cascade: false };
+        // The validations of the other actions come first, while the table has the name that its checks use.
         changes.steps.extend([
-            DdlStep::Ddl(format!("ALTER TABLE {name} RENAME TO {}", quote_identifier(&old_item))),
-            DdlStep::Ddl(format_create_table(item, &keyed)),
-            DdlStep::Insert(format!("INSERT INTO {name} SELECT * FROM {old_name}")),
+            DdlStep::Ddl(Step::Apply(supersession).into()),
+            DdlStep::Insert(Step::CopyRows { source: id, target: item.name.clone() }.into()),
+            DdlStep::Ddl(Step::MoveDependents { source: id, target: item.name.clone() }.into()),
+            DdlStep::Ddl(Step::Apply(removal).into()),
         ]);
-        let mut statements = vec![format!("ALTER TABLE {name} OWNER TO {}", quote_identifier(&item.owner))];
-        let grantees = Vec::from_iter(
-            catalog
-                .list_roles()
-                .map(|(role, _)| role)
-                .chain([PUBLIC_ROLE])
-                .filter(|role| *role != item.owner)
-                .map(quote_identifier),
-        );
-        // That removes the default privileges of a new table.
-        statements.push(format!("REVOKE ALL ON TABLE {name} FROM {}", grantees.join(", ")));
-        for (grantee, privileges) in &item.grants {
-            statements.extend(
-                privileges
-                    .iter()
-                    .map(|privilege| format!("GRANT {privilege:?} ON TABLE {name} TO {}", quote_identifier(grantee))),
-            );
-        }
-        for (column, comment) in
-            item.comments.iter().filter(|(column, _)| column.is_none_or(|index| table.is_visible(index)))
-        {
-            let target = column
-                .map_or(format!("TABLE {name}"), |index| format!("COLUMN {name}.{}", item.format_columns([index])));
-            statements.push(format!("COMMENT ON {target} IS '{}'", comment.replace('\'', "''")));
-        }
-        for dependent in catalog.list_dependents(id) {
-            match &dependent.kind {
-                ItemKind::Index(index) => statements.extend([
-                    format!("DROP INDEX {}", format_name(&dependent.name)),
-                    format!(
-                        "CREATE INDEX {} ON {name} ({})",
-                        quote_identifier(&dependent.name.item),
-                        item.format_columns(index.columns.iter().copied())
-                    ),
-                ]),
-                _ => statements.push(format_definition(&catalog, dependent, true).replacen(
-                    "CREATE",
-                    "CREATE OR REPLACE",
-                    1,
-                )),
-            }
-        }
-        changes.steps.extend(statements.into_iter().map(DdlStep::Ddl));
-        let has_dataflows =
-            catalog.list_transitive_dependents([id]).iter().any(|view| view.as_materialized_view().is_some());
-        changes.steps.push(if has_dataflows {
-            DdlStep::DropAfterCommit(id)
-        } else {
-            DdlStep::Ddl(format!("DROP TABLE {old_name}"))
-        });
         Ok(())
+    }
+
+    /// Binds [`Step::CopyRows`].
+    pub(super) fn bind_row_copy(&mut self, source: CollectionId, target: &QualifiedName) -> SqlResult<InsertPlan> {
+        let source = self.resolve_step_table(&self.catalog.read_all().require_item(source)?.name)?;
+        let mut target = Item::clone(self.resolve_step_table(target)?);
+        let ItemKind::Table(table) = &mut target.kind else {
+            return Err(SqlError::internal(format!("{} is not a table", target.name)));
+        };
+        // The rows have passed the checks, perhaps in another time zone.
+        table.checks.clear();
+        let null_index = source.get_columns().len();
+        let columns = Vec::from_iter(
+            (0..table.columns.len()).map(|index| if table.is_visible(index) { index } else { null_index }),
+        );
+        Ok(InsertPlan {
+            finishing: Finishing::new_identity(columns.len()),
+            source: source.build_get().map(vec![ScalarExpr::new_null()]).project(columns),
+            table: Arc::new(target),
+            on_conflict: OnConflict::Fail,
+            returning: Vec::new(),
+        })
+    }
+
+    /// Binds [`Step::MoveDependents`].
+    pub(super) fn bind_dependent_moves(&mut self, source: CollectionId, target: &QualifiedName) -> SqlResult<Changes> {
+        let (before, target) = (self.catalog.read_all(), self.resolve_step_table(target)?.id);
+        self.record_dependent_conditions(source);
+        self.catalog.record_condition(before.build_scope_condition(RelationScope::Indexes(source)));
+        let (mut after, mut operations) = (before.clone(), Vec::new());
+        for stored in before.list_transitive_dependents([source]).into_iter().filter(|item| item.id != source) {
+            let mut item = Item::clone(stored);
+            if item.dependencies.remove(&source) {
+                check_has_environment(stored)?;
+                item.dependencies.insert(target);
+            }
+            let inputs = item.list_inputs_mut().iter_mut().flat_map(|input| &mut input.item);
+            inputs.filter(|input| input.id == source).for_each(|input| input.id = target);
+            let operation = match &item.kind {
+                ItemKind::Index(Index { on, columns }) if *on == source => {
+                    self.catalog.record_condition(before.build_name_condition(item.name.clone()));
+                    CatalogOp::ReplaceView {
+                        name: item.name.clone(),
+                        ordinal: item.get_ordinal(),
+                        create_sql: format_create_index(&item, after.require_item(target)?, columns),
+                        dependencies: item.dependencies.clone(),
+                        kind: Box::new(ItemKind::Index(Index { on: target, columns: columns.clone() })),
+                    }
+                }
+                ItemKind::MaterializedView(view)
+                    if let Some(environment) = view.environment.as_ref().filter(|_| !has_failing_plan(&item))
+                        && (item != **stored || view.plan.list_collections().contains(&source)) =>
+                {
+                    let mut rebound = rebind_definition(&after, &item, view, environment)?;
+                    // The query is the same, so the key on which its readers rely is still unique.
+                    if !view.key_columns.is_empty() {
+                        rebound.key_columns.clone_from(&view.key_columns);
+                    }
+                    build_redefinition(&item, ItemKind::MaterializedView(rebound))
+                }
+                _ if item != **stored => build_redefinition(&item, item.kind.clone()),
+                _ => continue,
+            };
+            after.apply(&operation, 0)?;
+            operations.push(operation);
+        }
+        Ok(Changes { operations, ..Changes::default() })
     }
 }

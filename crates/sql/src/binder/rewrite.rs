@@ -31,10 +31,11 @@ const DISTRIBUTIONS: [(&str, usize, &str); 3] = [
 
 impl Binder<'_> {
     /// If `call` converts a whole row to JSON, returns the call with an object of the row's columns instead.
-    pub(super) fn rewrite_row_to_json(&self, call: &FunctionCall) -> SqlResult<Option<FunctionCall>> {
+    pub(super) fn rewrite_row_to_json(&mut self, call: &FunctionCall) -> SqlResult<Option<FunctionCall>> {
         let Some((_, constructor, consumer)) = JSON_FUNCTIONS.iter().find(|(name, ..)| *name == call.name) else {
             return Ok(None);
         };
+        self.record_row_marker(&call.arguments);
         let name = match &call.arguments[..] {
             [Expr::Wildcard(Some(name))] => name.clone(),
             [Expr::Column { relation: None, name }] if self.find_column_in_frames(name)?.is_none() => {

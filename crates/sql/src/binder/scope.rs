@@ -300,6 +300,7 @@ impl Binder<'_> {
         {
             return Ok(oid);
         }
+        relation.inspect(|relation| self.record_column_marker(relation, name));
         let column = match relation {
             Some(relation) => find_column(&self.resolve_relation(relation)?.columns, name)?.ok_or_else(|| {
                 SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {}.{name} does not exist", relation.name))

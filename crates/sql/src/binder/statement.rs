@@ -168,6 +168,7 @@ impl Binder<'_> {
                 };
                 (Plan::Session(command.clone()), columns)
             }
+            StatementKind::Step(step) => self.bind_step(step)?,
             StatementKind::Ddl(ddl) => (Plan::Ddl(self.bind_ddl(ddl)?), None),
         })
     }

@@ -55,8 +55,10 @@ pub(super) struct StoredState {
     later_columns: BTreeMap<ColumnId, (CollectionId, usize)>,
     /// The items whose rows the text reads.
     read_items: BTreeSet<CollectionId>,
-    /// Whether the plan has the object identifier of a schema as a constant. No dependency records that schema.
-    pub has_schema_oid: bool,
+    /// The object identifiers of the schemas that the text names. No dependency records those.
+    pub schema_oids: BTreeMap<String, u32>,
+    /// The entry of `FROM` that a marker of [`super::qualifiers`] names.
+    pub marked_relation: Option<ObjectName>,
     /// Whether a record can have a field of type `timestamptz`, or of its array.
     pub has_instant_field: bool,
 }
@@ -130,6 +132,7 @@ impl Binder<'_> {
     ) -> SqlResult<T> {
         let mut nested = Binder::new(self.catalog.create_nested(context, &environment.inputs), context, "");
         nested.stored.literal_zone = Some(environment.time_zone);
+        nested.stored.schema_oids.clone_from(&environment.schema_oids);
         nested.stored.views = std::mem::take(&mut self.stored.views);
         nested.stored.derived_name_columns = std::mem::take(&mut self.stored.derived_name_columns);
         nested.stored.retyped_view = self.stored.retyped_view;
@@ -138,7 +141,6 @@ impl Binder<'_> {
         self.stored.derived_name_columns = nested.stored.derived_name_columns;
         self.has_parameters |= nested.has_parameters;
         self.reads_search_path |= nested.reads_search_path;
-        self.stored.has_schema_oid |= nested.stored.has_schema_oid;
         self.stored.has_instant_field |= nested.stored.has_instant_field;
         self.stored.views = nested.stored.views;
         self.stored.widened_inputs.extend(nested.stored.widened_inputs);
@@ -182,8 +184,23 @@ impl Binder<'_> {
         });
         let added = relation.columns.iter().filter(|column| !input.columns.contains(&column.name));
         self.stored.added_columns.extend(added.map(|column| (column.id, input.name.clone())));
-        let mut scope = self.alias_input(relation, alias)?;
+        let mut alias = alias.cloned();
+        if let Some(alias) = alias.as_mut().filter(|_| self.stored.is_existing_view) {
+            // A text from `SHOW CREATE` also has aliases for the added columns, which can be dropped.
+            alias.columns.truncate(relation.columns.len());
+        }
+        let mut scope = self.alias_input(relation, alias.as_ref())?;
         scope.columns.retain(|column| !self.stored.is_added_column(column.id));
+        for ScopeRelation { name, columns, .. } in &mut scope.relations {
+            // An added column must not make the alias of an older one ambiguous.
+            let is_shadowed = |column: &&mut ScopeColumn| {
+                self.stored.is_added_column(column.id) && scope.columns.iter().any(|other| other.name == column.name)
+            };
+            for column in Vec::from_iter(columns.iter_mut().filter(is_shadowed)) {
+                let shadowed_name = std::mem::take(&mut column.name);
+                self.catalog_names.entry((name.name.clone(), column.id)).or_insert(shadowed_name);
+            }
+        }
         Ok(scope)
     }
 
@@ -262,7 +279,7 @@ impl Binder<'_> {
             }
             if plan.find_time_zone().is_none() && has_local_time(&ReferencedNames::scan(text).strings) {
                 let zone = self.find_literal_zone(environment.time_zone, plan, |session_zone, time_zone| {
-                    let environment = ViewEnvironment { time_zone, inputs: environment.inputs.clone() };
+                    let environment = ViewEnvironment { time_zone, ..environment.as_ref().clone() };
                     self.bind_in_session_zone(session_zone, |binder, context| {
                         Ok(binder.bind_stored_query(item, text, context, &environment)?.plan)
                     })
@@ -301,7 +318,7 @@ impl Binder<'_> {
         Ok(view)
     }
 
-    fn bind_stored_syntax(
+    pub(super) fn bind_stored_syntax(
         &mut self,
         item: &Item,
         query: &Query,
@@ -311,6 +328,12 @@ impl Binder<'_> {
         self.bind_nested(context, environment, |binder| {
             binder.stored.is_existing_view = true;
             let mut bound = binder.bind_typed_query(query)?;
+            // Concurrent DDL of an earlier release can have left such a view.
+            if binder.stored.uses_dropped_column && binder.stored.retyped_view.is_none() {
+                let message = format!("the query of {} uses a column that was dropped", item.name);
+                return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message)
+                    .with_hint("Give the view another query with CREATE OR REPLACE."));
+            }
             let types: Vec<_> = item.get_columns().iter().map(|column| column.scalar_type).collect();
             if bound.columns.len() != types.len() {
                 return Err(SqlError::internal(format!(
@@ -319,7 +342,7 @@ impl Binder<'_> {
                     types.len()
                 )));
             }
-            // The result type of a function can have been corrected since the view was created.
+            // The result type of a function can have been corrected since the view was created, or an input widened.
             if binder.stored.retyped_view != Some(item.id) {
                 bound.node = binder.convert_columns(bound.node, &mut bound.columns, &types)?;
             }
@@ -407,8 +430,7 @@ impl Binder<'_> {
         literal_zone: TimeZone,
         bind_syntax: &impl BindSyntax,
     ) -> (SqlResult<ScalarExpr>, bool) {
-        let (environment, mut names_relation) =
-            (ViewEnvironment { time_zone: literal_zone, inputs: Vec::new() }, false);
+        let (environment, mut names_relation) = (ViewEnvironment::new(literal_zone, Vec::new()), false);
         let result = self.bind_nested(context, &environment, |binder| {
             let result = bind_syntax(binder, syntax);
             names_relation = binder.catalog.has_lookups();

@@ -2,7 +2,7 @@
 
 use tidemark_catalog::{
     Check, HIDDEN_KEY_NAME, ItemKind, Privilege, StoredExpr, Table, ViewEnvironment, check_column_count,
-    check_partition_count, format_name,
+    check_partition_count,
 };
 use tidemark_expr::ScalarExpr;
 use tidemark_repr::{Column, Row, ScalarType, SqlError, SqlResult, SqlState};
@@ -12,8 +12,8 @@ use super::ddl::{Changes, generate_name};
 use super::scope::{Clause, Frame, Scope, ScopeRelation, rename_columns};
 use super::statement::to_result_columns;
 use super::write::to_positional;
-use crate::ast::{Alias, ColumnDefinition, Constraint, CreateTable, CreateTableAs, Expr, ObjectName, SourceExpr};
-use crate::definition::format_query;
+use crate::ast::{Alias, ColumnDefinition, Constraint, CreateTable, CreateTableAs, Expr, ObjectName, SourceExpr, Step};
+use crate::parser::format_default;
 use crate::plan::DdlStep;
 
 fn build_definition_error(message: String) -> SqlError {
@@ -140,11 +140,10 @@ impl Binder<'_> {
 
     /// The table is created first, and an `INSERT` in the same transaction fills it.
     pub(super) fn bind_create_table_as(&mut self, definition: &CreateTableAs) -> SqlResult<Changes> {
-        let mut environment = ViewEnvironment { time_zone: self.context.time_zone, inputs: Vec::new() };
+        let environment = ViewEnvironment::new(self.context.time_zone, Vec::new());
         let (mut columns, inputs) = self.bind_nested(self.context, &environment, |binder| {
             Ok((binder.bind_typed_query(&definition.query)?.columns, binder.list_view_inputs()?))
         })?;
-        environment.inputs = inputs;
         rename_columns(
             &mut columns,
             &Alias { name: definition.name.name.clone(), columns: definition.columns.clone() },
@@ -164,10 +163,9 @@ impl Binder<'_> {
             retain_history_ms: definition.retain_history_ms,
         })?;
         if definition.with_data && !changes.operations.is_empty() {
-            let name = format_name(&self.resolve_new_name(&definition.name)?);
             // The new table can hide an input in the search path.
-            let query = format_query(self.catalog.read_all(), &definition.query_sql, &environment, true);
-            changes.steps.push(DdlStep::Insert(format!("INSERT INTO {name} SELECT * FROM ({query}) AS source")));
+            let (table, query) = (self.resolve_new_name(&definition.name)?, definition.query.clone());
+            changes.steps.push(DdlStep::Insert(Step::InsertQuery { table, query, inputs }.into()));
         }
         Ok(changes)
     }
@@ -180,7 +178,7 @@ impl Binder<'_> {
         let Some(SourceExpr { expression, sql }) = default else { return Ok(None) };
         let expression =
             self.bind_stored_expression(expression, |binder, syntax| binder.bind_default_value(syntax, column))?;
-        Ok(Some(StoredExpr { expression, sql: sql.clone(), time_zone: Some(self.context.time_zone) }))
+        Ok(Some(StoredExpr { expression, sql: format_default(sql), time_zone: Some(self.context.time_zone) }))
     }
 
     pub(super) fn bind_default_value(&mut self, value: &Expr, column: &Column) -> SqlResult<ScalarExpr> {

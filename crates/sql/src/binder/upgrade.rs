@@ -1,5 +1,5 @@
 //! Plans stored materialized views again from their queries, because the plan of another build can give other answers
-//! or reveal hidden rows. Plain views need nothing: each reader binds them.
+//! or reveal hidden rows. Plain views need only the [repairs](super::repair) of their records: each reader binds them.
 //!
 //! A view keeps its identifier, columns, grants, indexes, dependents and archived history. If this build refuses its
 //! query, or the stored data leave its meaning open, it gets a plan that fails with 0A000.
@@ -12,6 +12,7 @@ use tidemark_repr::{SqlError, SqlResult, SqlState, TimeZone};
 
 use super::Binder;
 use super::catalog_reader::CatalogReader;
+use super::repair::{repair_plain_view, replan_materialized_view};
 use super::schema_oids::{SchemaOids, recover_schema_oids};
 use super::search_path::{enable_path, list_candidate_paths};
 use super::view::check_maintainable;
@@ -29,10 +30,13 @@ pub fn list_upgrade_operations(catalog: &Catalog, has_other_results: bool) -> Ve
     let catalog = &catalog.without_incomplete_restore();
     let (mut upgraded, mut operations) = (catalog.clone(), Vec::new());
     for item in catalog.list_items_in_dependency_order() {
+        if let Some(view) = has_other_results.then(|| repair_plain_view(&upgraded, item)).flatten() {
+            let operation = CatalogOp::RebindPlainView { id: item.id, view: Box::new(view) };
+            upgraded.apply(&operation, item.created_at).expect("the view exists");
+            operations.push(operation);
+        }
         let Some(stored) = item.as_materialized_view() else { continue };
-        // Without the columns that were added since, a plan that needs no correction equals the stored one.
-        let replan =
-            |environment| rebind_definition(&upgraded.restrict_columns(&stored.plan), item, stored, environment);
+        let replan = |environment| replan_materialized_view(&upgraded, item, stored, environment);
         let view = match &stored.environment {
             None => upgrade_format_1_definition(catalog, &upgraded, item, stored),
             Some(environment) if has_load_error(&stored.plan) => match replan(environment) {
@@ -140,7 +144,7 @@ fn rebind_with_schema_oids(
     let catalog = &*enable_path(catalog, &item.owner, &search_path);
     let user = catalog.identify_role(&item.owner).expect("the owner of an item cannot be dropped");
     let context = BindContext { user, time_zone: environment.time_zone, search_path, ..BindContext::default() };
-    let view = MaterializedView { environment: Some(environment), ..stored.clone() };
+    let mut view = MaterializedView { environment: Some(environment), ..stored.clone() };
     let item = Item { kind: ItemKind::MaterializedView(view.clone()), ..item.clone() };
     let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
     // The plan needs the barriers that `CREATE` would give it.
@@ -149,6 +153,7 @@ fn rebind_with_schema_oids(
     let bound = binder.rebind_view_query(&item)?;
     let plan = gate_maintained_subqueries(bound.plan);
     let is_temporal = check_maintainable(&plan, "a materialized view")?;
+    view.environment.iter_mut().for_each(|environment| environment.schema_oids.extend(schema_oids.borrow().clone()));
     Ok((MaterializedView { key_columns: bound.key_columns, plan, is_temporal, ..view }, binder.reads_search_path))
 }
 

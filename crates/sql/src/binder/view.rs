@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidemark_catalog::{CatalogOp, Item, ItemKind, MaterializedView, RowOrder, View, ViewEnvironment, is_failing_plan};
+use tidemark_catalog::{CatalogOp, ItemKind, MaterializedView, RowOrder, View, ViewEnvironment};
 use tidemark_expr::{ContextValue, RelationExpr, ScalarExpr};
 use tidemark_repr::{ClusterId, CollectionId, SqlError, SqlResult, SqlState};
 
@@ -15,25 +15,25 @@ use super::scope::{list_ids, rename_columns};
 use super::statement::to_result_columns;
 use super::table::check_columns;
 use crate::BindContext;
-use crate::ast::{Alias, CreateView, ObjectName, ViewOptions};
+use crate::ast::{Alias, CreateView, ObjectName};
 use crate::logical::gate::gate_maintained_subqueries;
 use crate::logical::ties::remove_temporal_tie_breakers;
-use crate::optimizer::optimize;
 
 impl Binder<'_> {
     pub(super) fn bind_create_view(&mut self, definition: &CreateView) -> SqlResult<Changes> {
         let name = self.resolve_new_name(&definition.name)?;
         let options = &definition.options;
-        let time_zone = options.time_zone.unwrap_or(self.context.time_zone);
+        let replaced = definition.or_replace.then(|| self.catalog.find_item(&name.schema, &name.item)).flatten();
+        let replaced_view = replaced.and_then(|item| item.as_materialized_view());
+        let current_zone = replaced_view.and_then(|view| Some(view.environment.as_ref()?.time_zone));
+        let time_zone = options.time_zone.or(current_zone).unwrap_or(self.context.time_zone);
         let context = BindContext { time_zone, ..self.context.clone() };
-        let environment = ViewEnvironment { time_zone, inputs: options.inputs.clone() };
+        let environment = ViewEnvironment::new(time_zone, options.inputs.clone());
         let (view, dependencies) = self.bind_view_query(definition, &context, &environment)?;
         self.dependencies = dependencies;
         check_columns(&view.columns)?;
         let query_sql = definition.query_sql.clone();
-        let new_view = definition.or_replace.then(|| view.clone());
-        let replaced = definition.or_replace.then(|| self.catalog.find_item(&name.schema, &name.item)).flatten();
-        let current_cluster = replaced.and_then(|item| item.as_materialized_view()).map(|view| view.cluster);
+        let current_cluster = replaced_view.map(|view| view.cluster);
         let mut kind = if definition.is_materialized {
             ItemKind::MaterializedView(MaterializedView {
                 columns: view.columns,
@@ -49,21 +49,28 @@ impl Binder<'_> {
                 has_replaced_key: false,
             })
         } else {
-            ItemKind::View(View { query_sql, is_security_barrier: options.is_security_barrier, ..view })
+            let was_barrier =
+                replaced.is_some_and(|item| matches!(&item.kind, ItemKind::View(view) if view.is_security_barrier));
+            ItemKind::View(View {
+                query_sql,
+                is_security_barrier: options.is_security_barrier.unwrap_or(was_barrier),
+                ..view
+            })
         };
         let mut changes = Changes::default();
         let qualified_name = ObjectName { schema: Some(name.schema.clone()), name: name.item.clone() };
-        if let Some(new_view) = new_view
+        if definition.or_replace
             && let Some(existing) = self.find_typed_item(&qualified_name, kind.get_type())?
         {
             self.check_item_owner(existing)?;
             self.catalog.record_condition(existing.build_revision_condition());
-            let compatibility = check_compatible_columns(existing, &new_view.columns);
-            if self.has_same_declaration(existing, &kind)
-                && self.has_same_meaning(existing, definition, &context, new_view)?
-            {
+            self.adapt_to_existing_view(existing, &mut kind)?;
+            let compatibility = check_compatible_columns(existing, kind.get_columns());
+            if self.has_same_declaration(existing, &kind) && self.has_same_meaning(existing, &kind) {
                 // An unchanged view keeps its history, its subscribers and its dependents.
-                return Ok(Changes { operations: list_option_changes(existing, options), ..changes });
+                let mut operations = self.list_option_changes(existing, options);
+                operations.extend(self.keep_definition(existing, kind));
+                return Ok(Changes { operations, ..changes });
             }
             // A view that no other one reads may also get other columns. It is then a new relation.
             if compatibility.is_ok()
@@ -71,8 +78,10 @@ impl Binder<'_> {
             {
                 compatibility?;
                 self.check_independent_of_search_path(definition)?;
-                keep_key(existing, &mut kind);
-                let mut operations = list_option_changes(existing, options);
+                if let ItemKind::MaterializedView(view) = &mut kind {
+                    keep_key(existing, view);
+                }
+                let mut operations = self.list_option_changes(existing, options);
                 operations.push(CatalogOp::ReplaceDefinition {
                     id: existing.id,
                     create_sql: self.statement_text.to_owned(),
@@ -126,70 +135,14 @@ impl Binder<'_> {
             let mut bound = binder.bind_typed_query(&definition.query)?;
             let alias = Alias { name: definition.name.name.clone(), columns: definition.columns.clone() };
             rename_columns(&mut bound.columns, &alias)?;
-            let environment =
-                Some(ViewEnvironment { time_zone: environment.time_zone, inputs: binder.list_view_inputs()? });
+            let (inputs, schema_oids) = (binder.list_view_inputs()?, std::mem::take(&mut binder.stored.schema_oids));
+            let environment = Some(ViewEnvironment { time_zone: environment.time_zone, inputs, schema_oids });
             let mut view = View { environment, ..binder.finish_view(bound, definition.is_materialized)? };
             if definition.is_materialized {
                 view.plan = gate_maintained_subqueries(view.plan);
             }
             Ok((view, std::mem::take(&mut binder.dependencies)))
         })
-    }
-
-    /// Returns whether the view `new` has the text, the inputs, the columns and the unalterable options of `existing`.
-    fn has_same_declaration(&self, existing: &Item, new: &ItemKind) -> bool {
-        let is_same = match (&existing.kind, new) {
-            (ItemKind::View(old), ItemKind::View(new)) => {
-                (&old.query_sql, &old.columns, old.is_security_barrier)
-                    == (&new.query_sql, &new.columns, new.is_security_barrier)
-            }
-            (ItemKind::MaterializedView(old), ItemKind::MaterializedView(new)) => {
-                (&old.query_sql, &old.columns, old.cluster) == (&new.query_sql, &new.columns, new.cluster)
-                    && (old.plan == new.plan || !is_failing_plan(&old.plan))
-            }
-            _ => false,
-        };
-        is_same && existing.dependencies == self.dependencies
-    }
-
-    /// Returns whether `new`, which is `definition` bound in `context`, computes what `existing` does. Both have one text.
-    ///
-    /// The stored plan also depends on the columns that the tables had, and on the build that bound it. So the text is
-    /// bound a second time, in the environment of `existing`.
-    fn has_same_meaning(
-        &self,
-        existing: &Item,
-        definition: &CreateView,
-        context: &BindContext,
-        mut new: View,
-    ) -> SqlResult<bool> {
-        let (Some((_, stored_plan, _)), Some((_, environment))) =
-            (existing.get_view_parts(), self.catalog.find_view_source(existing))
-        else {
-            return Ok(false);
-        };
-        // Repeating its statement records the environment of a view of format 1.
-        if matches!(existing.kind, ItemKind::View(View { environment: None, .. })) {
-            return Ok(false);
-        }
-        if *stored_plan == new.plan {
-            return Ok(true);
-        }
-        // The second binding would fold this session's search path and the schemas' present identifiers.
-        if definition.is_materialized && (self.stored.has_schema_oid || self.reads_search_path) {
-            return Ok(false);
-        }
-        // A plain view has only its literals in the zone of its creation.
-        let time_zone = if definition.is_materialized { environment.time_zone } else { context.time_zone };
-        let context = BindContext { time_zone, ..context.clone() };
-        let mut binder = Binder::new(self.catalog.create_nested(&context, &[]), &context, "");
-        let (mut old, _) = binder.bind_view_query(definition, &context, &environment)?;
-        old.plan.reset_unused_time_zones(binder.stored.has_instant_field);
-        new.plan.reset_unused_time_zones(self.stored.has_instant_field);
-        // The optimizer removes an added column that only the `*` of a subquery includes.
-        let catalog = self.catalog.read_all();
-        Ok(old.order == new.order
-            && (old.plan == new.plan || optimize(old.plan, catalog) == optimize(new.plan, catalog)))
     }
 
     /// Returns the columns and the plan of a view whose query is `bound`.
@@ -215,7 +168,7 @@ impl Binder<'_> {
     }
 
     fn select_cluster(&self, name: Option<&str>, current: Option<ClusterId>) -> SqlResult<ClusterId> {
-        match name.or(self.context.cluster.as_deref()) {
+        match name.or(self.context.cluster.as_deref().filter(|_| current.is_none())) {
             Some(name) => Ok(self.resolve_cluster(name)?.id),
             None if let Some(current) = current => Ok(current),
             None => self.catalog.read_all().get_default_cluster().map(|cluster| cluster.id).ok_or_else(|| {
@@ -224,17 +177,6 @@ impl Binder<'_> {
             }),
         }
     }
-}
-
-/// Returns the operations that give the materialized view `existing` the `options` that a statement specifies.
-fn list_option_changes(existing: &Item, options: &ViewOptions) -> Vec<CatalogOp> {
-    let Some(view) = existing.as_materialized_view() else { return Vec::new() };
-    let (id, &ViewOptions { retain_history_ms, partition_count, .. }) = (existing.id, options);
-    let retention = (retain_history_ms.filter(|duration_ms| *duration_ms != view.retain_history_ms))
-        .map(|retain_history_ms| CatalogOp::SetRetainHistory { id, retain_history_ms });
-    let partitioning = (partition_count.is_some() && partition_count != view.partition_count)
-        .then_some(CatalogOp::SetPartitionCount { id, partition_count });
-    retention.into_iter().chain(partitioning).collect()
 }
 
 /// Fails if the result of `plan`, which belongs to `subject`, is not a function of its collections and the

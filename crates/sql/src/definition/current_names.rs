@@ -1,10 +1,14 @@
 //! The query of a view with the present names of its inputs. The stored text keeps those of its creation.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use tidemark_catalog::{Catalog, Item, ViewEnvironment, ViewInput, format_name};
 use tidemark_expr::quote_identifier;
 
 use crate::ast::{Alias, ObjectName};
-use crate::parser::{Reference, rewrite_references};
+use crate::binder::{find_qualified_input, generate_name};
+use crate::parser::{Reference, ReferencedNames, rewrite_references};
+use crate::system::find_schema_oid;
 
 /// Returns the entry of the relation `name` among the `inputs` of a stored text.
 pub(crate) fn find_input<'a>(inputs: &'a [ViewInput], name: &ObjectName) -> Option<&'a ViewInput> {
@@ -30,34 +34,91 @@ pub(crate) fn format_query(
     is_self_contained: bool,
 ) -> String {
     let is_rewritten = |input: &ViewInput| is_self_contained || rename_input(catalog, input) != *input;
-    if !environment.inputs.iter().any(is_rewritten) {
+    if !environment.inputs.iter().any(is_rewritten) && environment.schema_oids.is_empty() {
         return text.to_owned();
     }
     let find_item = |name: &ObjectName| {
         let input = find_input(&environment.inputs, name).filter(|input| is_rewritten(input))?;
         Some((input, catalog.find_input_item(input)?))
     };
-    // Two entries of `FROM` may have one name only if neither has an alias.
-    let choose_alias = |input: &ViewInput| {
-        let first = find_input(&environment.inputs, &ObjectName { schema: None, name: input.name.item.clone() });
-        if first == Some(input) { input.name.item.clone() } else { input.name.to_string() }
+    let needs_alias = |input: &ViewInput| {
+        find_item(&ObjectName::from(&input.name)).is_some_and(|(input, item)| {
+            let alias = Alias { name: input.name.item.clone(), columns: Vec::new() };
+            format_from_entry(input, item, &alias, is_self_contained) != format_name(&input.name)
+        })
     };
+    let aliases = generate_aliases(catalog, text, environment, needs_alias);
     let format_entry = |name: &ObjectName, alias: Option<&Alias>| {
         let (input, item) = find_item(name)?;
-        let alias = alias.cloned().unwrap_or_else(|| Alias { name: choose_alias(input), columns: Vec::new() });
-        Some(format_from_entry(input, item, &alias, is_self_contained))
+        let name = aliases.get(&ObjectName::from(&input.name)).unwrap_or(&input.name.item).clone();
+        Some(format_from_entry(input, item, alias.unwrap_or(&Alias { name, columns: Vec::new() }), is_self_contained))
     };
-    let result = rewrite_references(text, true, |reference| match reference {
-        Reference::Relation(name, alias) => format_entry(name, alias.as_ref()),
-        Reference::Scan(name) => Some(format!("SELECT * FROM {}", format_entry(name, None)?)),
-        Reference::Literal(name) => Some(format!("'{}'", format_name(&find_item(name)?.1.name).replace('\'', "''"))),
-        Reference::Column(Some(relation), name) if relation.schema.is_some() => {
+    let find_alias = |qualifier: &ObjectName, reference_index| match qualifier.schema {
+        Some(_) => aliases.get(qualifier),
+        None if aliases.keys().all(|input| input.name != qualifier.name) => None,
+        None => aliases.get(&find_qualified_input(catalog, text, environment, reference_index)?),
+    };
+    let mut reference_indexes = 0..;
+    let result = rewrite_references(text, true, |reference| match (reference, reference_indexes.next()?) {
+        (Reference::Relation(name, alias), _) => format_entry(name, alias.as_ref()),
+        (Reference::Scan(name), _) => Some(format!("SELECT * FROM {}", format_entry(name, None)?)),
+        (Reference::Literal(name), _) => Some(quote_string(&format_name(&find_item(name)?.1.name))),
+        (Reference::Schema(name), _) => format_schema_literal(catalog, name, *environment.schema_oids.get(name)?),
+        (Reference::Column(Some(relation), name), index) => {
             let column = name.as_deref().map_or("*".into(), quote_identifier);
-            Some(format!("{}.{column}", quote_identifier(&choose_alias(find_item(relation)?.0))))
+            Some(format!("{}.{column}", quote_identifier(find_alias(relation, index)?)))
         }
+        (Reference::Column(None, Some(name)), index) => Some(format!(
+            "{}.*",
+            quote_identifier(find_alias(&ObjectName { schema: None, name: name.clone() }, index)?)
+        )),
         _ => None,
     });
     result.unwrap_or_else(|_| text.to_owned())
+}
+
+/// Returns an unused name for each input that `needs_alias` and cannot take its former name. An alias cannot be qualified with
+/// a schema, so another entry of that name would conflict with it or capture its columns.
+fn generate_aliases(
+    catalog: &Catalog,
+    text: &str,
+    environment: &ViewEnvironment,
+    needs_alias: impl Fn(&ViewInput) -> bool,
+) -> BTreeMap<ObjectName, String> {
+    let (inputs, mut aliases) = (&environment.inputs, BTreeMap::new());
+    let mut qualifiers = BTreeSet::new();
+    let collect_qualifier = |reference: &Reference| {
+        if let Reference::Column(Some(relation), _) = reference {
+            qualifiers.insert(relation.clone());
+        }
+        None
+    };
+    rewrite_references(text, true, collect_qualifier).ok();
+    for input in inputs {
+        let has_namesake = inputs.iter().any(|other| other.name.item == input.name.item && other != input);
+        if (has_namesake || qualifiers.contains(&ObjectName::from(&input.name))) && needs_alias(input) {
+            let referenced = ReferencedNames::scan(text).names;
+            let is_used = |name: &str| {
+                referenced.iter().any(|other| other.name == name)
+                    || aliases.values().any(|other| other == name)
+                    || inputs.iter().any(|other| rename_input(catalog, other).name.item == name)
+            };
+            let alias = generate_name(&input.name.item, "input", is_used);
+            aliases.insert(ObjectName::from(&input.name), alias);
+        }
+    }
+    aliases
+}
+
+/// Returns the literal for the schema `oid`, unless that is still `name`. A dropped schema has only its number.
+fn format_schema_literal(catalog: &Catalog, name: &str, oid: u32) -> Option<String> {
+    let schema = catalog.list_schemas().find(|(_, schema)| schema.oid == oid);
+    (find_schema_oid(catalog, name) != Some(oid))
+        .then(|| quote_string(&schema.map_or_else(|| oid.to_string(), |(name, _)| quote_identifier(name))))
+}
+
+pub(super) fn quote_string(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
 }
 
 fn format_from_entry(input: &ViewInput, item: &Item, alias: &Alias, hides_added_columns: bool) -> String {
@@ -75,7 +136,9 @@ fn format_from_entry(input: &ViewInput, item: &Item, alias: &Alias, hides_added_
             let position = input.columns.iter().position(|name| name == known);
             position.and_then(|position| alias.columns.get(position)).unwrap_or(known).clone()
         }
-        None if input.columns.contains(get_name(index)) => format!("added_column_{index}"),
+        None if input.columns.iter().chain(&alias.columns).any(|name| name == get_name(index)) => {
+            format!("added_column_{index}")
+        }
         None => get_name(index).clone(),
     };
     let names = Vec::from_iter(indexes.iter().map(choose_name));

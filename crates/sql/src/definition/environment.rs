@@ -55,7 +55,7 @@ fn recover_environment(catalog: &Catalog, view: &Item, text: &str, plan: &Relati
     // Of several relations with one name, all but one must appear with their schema.
     inputs.sort_by_key(|input| (referenced.names.contains(&ObjectName::from(&input.name)), !input.is_read));
     let time_zone = plan.find_time_zone().unwrap_or_else(|| search_time_zone(&referenced.strings, &scalars));
-    let environment = ViewEnvironment { time_zone, inputs };
+    let environment = ViewEnvironment::new(time_zone, inputs);
     list_input_orders(catalog, view, &environment).into_iter().next().unwrap_or(environment)
 }
 

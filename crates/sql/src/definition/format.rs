@@ -1,22 +1,34 @@
 //! The text of `SHOW CREATE`.
 
+use std::collections::BTreeSet;
+
 use tidemark_catalog::{
-    Catalog, DEFAULT_SCHEMA, Item, ItemKind, ViewEnvironment, ViewInput, format_create_table, format_name,
+    Catalog, DEFAULT_SCHEMA, Item, ItemKind, StoredExpr, ViewEnvironment, ViewInput, format_create_table, format_name,
     format_options, format_retention,
 };
-use tidemark_expr::quote_identifier;
+use tidemark_expr::{ScalarExpr, quote_identifier};
 
+use super::current_names::quote_string;
 use super::environment::{find_view_source, has_local_time};
 use super::{format_query, rename_input};
 use crate::ast::ObjectName;
 use crate::binder::add_literal_offsets;
-use crate::parser::ReferencedNames;
+use crate::parser::{Reference, ReferencedNames, format_default, rewrite_references};
+use crate::system::get_item_oid;
 
 /// Returns the text of `SHOW CREATE`. It has the same meaning in every `TimeZone`. With `lists_inputs`, that of
 /// a view also has it in every search path.
 pub(crate) fn format_definition(catalog: &Catalog, item: &Item, lists_inputs: bool) -> String {
     if let Some(table) = item.as_table() {
-        let rewritten = add_literal_offsets(catalog, item, table);
+        let mut rewritten = add_literal_offsets(catalog, item, table);
+        rewritten.defaults.iter_mut().flatten().for_each(|default| default.sql = format_default(&default.sql));
+        let checks = rewritten.checks.iter_mut().map(|check| &mut check.predicate);
+        rewritten
+            .defaults
+            .iter_mut()
+            .flatten()
+            .chain(checks)
+            .for_each(|stored| rename_relation_literals(catalog, stored));
         return if rewritten == *table && item.renamed_at == 0 {
             item.create_sql.clone()
         } else {
@@ -27,13 +39,15 @@ pub(crate) fn format_definition(catalog: &Catalog, item: &Item, lists_inputs: bo
         // A restore resets `created_at`, so that cannot tell whether these changes precede the stored text.
         && [item.renamed_at, on.renamed_at, on.revision.defined_at].iter().any(|time| *time > 0)
     {
-        let columns = on.format_columns(index.columns.iter().copied());
-        return format!("CREATE INDEX {} ON {} ({columns})", quote_identifier(&item.name.item), format_name(&on.name));
+        return format_create_index(item, on, &index.columns);
     }
     let Some((stored_sql, stored)) = find_view_source(catalog, item) else { return item.create_sql.clone() };
     let query_sql = &format_query(catalog, stored_sql, &stored, false);
-    let inputs = stored.inputs.iter().map(|input| rename_input(catalog, input)).collect();
-    let environment = ViewEnvironment { time_zone: stored.time_zone, inputs };
+    // The text qualifies the renamed inputs. They come last, because an unqualified name means the first input that has it.
+    let mut inputs = Vec::from_iter(stored.inputs.iter().map(|input| (rename_input(catalog, input), input)));
+    inputs.sort_by_key(|(renamed, input)| renamed.name != input.name);
+    let inputs = inputs.into_iter().map(|(renamed, _)| renamed).collect();
+    let environment = ViewEnvironment::new(stored.time_zone, inputs);
     let is_original = item.renamed_at == 0 && query_sql == stored_sql && !item.create_sql.is_empty();
     let options = format_options(list_view_options(catalog, item, query_sql, &environment, lists_inputs));
     let name = format!("{} ({})", format_name(&item.name), item.format_columns(0..item.get_columns().len()));
@@ -46,6 +60,46 @@ pub(crate) fn format_definition(catalog: &Catalog, item: &Item, lists_inputs: bo
         None if options.is_empty() && is_original => item.create_sql.clone(),
         None => format!("CREATE VIEW {name}{options} AS {query_sql}"),
     }
+}
+
+/// Gives a `regclass` literal of `stored` the present name of its relation, which only the bound expression identifies.
+fn rename_relation_literals(catalog: &Catalog, stored: &mut StoredExpr) {
+    let mut names = BTreeSet::new();
+    let collect_name = |reference: &Reference| {
+        if let Reference::Literal(name) = reference {
+            names.insert(name.clone());
+        }
+        None
+    };
+    if rewrite_references(&stored.sql, false, collect_name).is_err() || names.is_empty() {
+        return;
+    }
+    let has_oid = |item: &Item| {
+        stored.expression.contains(|node| *node == ScalarExpr::new_literal(i64::from(get_item_oid(item))))
+    };
+    let has_name = |item: &Item, name: &ObjectName| {
+        item.name.item == name.name && name.schema.as_ref().is_none_or(|schema| *schema == item.name.schema)
+    };
+    let (unchanged, renamed): (Vec<_>, Vec<_>) = catalog
+        .list_items()
+        .filter(|item| has_oid(item))
+        .partition(|item| names.iter().any(|name| has_name(item, name)));
+    names.retain(|name| unchanged.iter().all(|item| !has_name(item, name)));
+    if let ([item], 1) = (&renamed[..], names.len()) {
+        let rewrite = |reference: &Reference| {
+            matches!(reference, Reference::Literal(name) if names.contains(name))
+                .then(|| quote_string(&format_name(&item.name)))
+        };
+        if let Ok(sql) = rewrite_references(&stored.sql, false, rewrite) {
+            stored.sql = sql;
+        }
+    }
+}
+
+/// Returns the statement that creates the index `item` on the `columns` of `on`.
+pub(crate) fn format_create_index(item: &Item, on: &Item, columns: &[usize]) -> String {
+    let columns = on.format_columns(columns.iter().copied());
+    format!("CREATE INDEX {} ON {} ({columns})", quote_identifier(&item.name.item), format_name(&on.name))
 }
 
 fn list_view_options(

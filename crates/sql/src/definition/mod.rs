@@ -10,5 +10,5 @@ pub(crate) use environment::{
     check_input_names, depends_on_zone, find_literal_time_zone, find_view_source, has_local_time, list_candidate_zones,
     list_distant_zones,
 };
-pub(crate) use format::format_definition;
+pub(crate) use format::{format_create_index, format_definition};
 pub(crate) use plan_features::{PlanFeatures, list_nearest, select_unambiguous};

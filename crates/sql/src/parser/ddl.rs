@@ -173,9 +173,8 @@ impl Parser<'_> {
             let columns = self.parse_optional_columns()?;
             let retain_history_ms = self.parse_after(&["with"], Self::parse_retain_history)?.unwrap_or(0);
             self.expect("as")?;
-            let (query, query_sql) = self.parse_with_text(Self::parse_query)?;
-            let (query_sql, with_data) = (query_sql.to_owned(), self.parse_with_data()?);
-            let table = CreateTableAs { name, if_not_exists, columns, retain_history_ms, query, query_sql, with_data };
+            let (query, with_data) = (self.parse_query()?, self.parse_with_data()?);
+            let table = CreateTableAs { name, if_not_exists, columns, retain_history_ms, query, with_data };
             return Ok(Ddl::CreateTableAs(table));
         }
         self.refuse_keywords("CREATE TABLE ...", &["of", "partition"])?;

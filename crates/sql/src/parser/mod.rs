@@ -24,7 +24,7 @@ mod view;
 mod write;
 
 use lexer::{Token, TokenKind, Tokens};
-pub(crate) use referenced_names::{ReferencedNames, list_string_literals};
+pub(crate) use referenced_names::{ReferencedNames, list_string_literals, list_uncast_literals};
 pub(crate) use references::{Reference, rewrite_references};
 use tidemark_catalog::DATABASE_NAME;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
@@ -57,6 +57,12 @@ pub(crate) fn parse_object_name(text: &str) -> SqlResult<ObjectName> {
 
 pub(crate) fn parse_expression(text: &str) -> SqlResult<Expr> {
     parse_stored(text, |parser| parser.parse_expression())
+}
+
+/// Returns the expression `text` as `CREATE TABLE` accepts it after `DEFAULT`, where `AND` and `IS` need parentheses.
+pub(crate) fn format_default(text: &str) -> String {
+    let is_operand = parse_stored(text, |parser| parser.parse_operand(expression::Precedence::Is)).is_ok();
+    if is_operand { text.to_owned() } else { format!("({text})") }
 }
 
 pub(crate) fn parse_query(text: &str) -> SqlResult<Box<Query>> {

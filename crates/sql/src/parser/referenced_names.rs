@@ -47,3 +47,17 @@ pub(crate) fn list_string_literals(text: &str) -> Vec<(Range<usize>, String)> {
     let literals = tokens.iter().filter(|token| token.kind == TokenKind::String);
     literals.map(|token| (token.start as usize..token.end as usize, strings[token.value as usize].clone())).collect()
 }
+
+/// Like [`list_string_literals`], for the strings and numbers that `::` does not follow.
+pub(crate) fn list_uncast_literals(text: &str) -> Vec<(Range<usize>, String)> {
+    let Ok(Tokens { tokens, strings }) = tokenize(text) else { return Vec::new() };
+    let literals = tokens.iter().filter_map(|token| {
+        let range = token.start as usize..token.end as usize;
+        match token.kind {
+            TokenKind::String => Some((range, strings[token.value as usize].clone())),
+            TokenKind::Number => Some((range.clone(), text[range].to_owned())),
+            _ => None,
+        }
+    });
+    literals.filter(|(range, _)| !text[range.end..].trim_start().starts_with("::")).collect()
+}

@@ -15,6 +15,8 @@ pub(crate) enum Reference {
     Scan(ObjectName),
     /// A string that is cast to `regclass`.
     Literal(ObjectName),
+    /// A string that is cast to `regnamespace`.
+    Schema(String),
     /// A column with its qualifier. `*` has no name.
     Column(Option<ObjectName>, Option<String>),
     /// The start of the scope of a `WITH` query. None remains in a result.
@@ -31,7 +33,7 @@ pub(crate) fn rewrite_references(
     mut rewrite: impl FnMut(&Reference) -> Option<String>,
 ) -> SqlResult<String> {
     let mut references = parse_stored(text, |parser| {
-        parser.references = Some(parser.list_regclass_literals());
+        parser.references = Some(parser.list_name_literals());
         if is_query { parser.parse_query().map(drop) } else { parser.parse_expression().map(drop) }?;
         Ok(parser.references.take().unwrap_or_default())
     })?;
@@ -39,21 +41,39 @@ pub(crate) fn rewrite_references(
     let (mut rewritten, mut offset) = (String::new(), 0);
     for (range, reference) in references {
         if let Some(replacement) = rewrite(&reference).filter(|_| offset <= range.start) {
-            rewritten.extend([&text[offset..range.start], &replacement]);
+            append_tokens(&mut rewritten, &text[offset..range.start]);
+            append_tokens(&mut rewritten, &replacement);
             offset = range.end;
         }
     }
-    Ok(rewritten + &text[offset..])
+    append_tokens(&mut rewritten, &text[offset..]);
+    Ok(rewritten)
+}
+
+/// Appends `tokens` to `text`, with a space if the first would merge with the last of `text`, as in `NOT"a"` without quotes.
+fn append_tokens(text: &mut String, tokens: &str) {
+    let is_in_name =
+        |character: char| !character.is_ascii() || character.is_alphanumeric() || "_$\"".contains(character);
+    if text.ends_with(is_in_name) && tokens.starts_with(is_in_name) {
+        text.push(' ');
+    }
+    text.push_str(tokens);
 }
 
 impl Parser<'_> {
-    fn list_regclass_literals(&self) -> References {
-        let is_cast = |index| matches!(self.peek_at(index + 1), "::" | "as") && self.peek_at(index + 2) == "regclass";
+    fn list_name_literals(&self) -> References {
         let tokens = self.tokens.iter().enumerate();
+        let is_cast = |index| matches!(self.peek_at(index + 1), "::" | "as");
         let literals = tokens.filter(|(index, token)| token.kind == TokenKind::String && is_cast(*index));
-        Vec::from_iter(literals.filter_map(|(_, token)| {
-            let name = parse_object_name(&self.strings[token.value as usize]).ok()?;
-            Some((token.start as usize..token.end as usize, Reference::Literal(name)))
+        Vec::from_iter(literals.filter_map(|(index, token)| {
+            let is_qualified = (self.peek_at(index + 2), self.peek_at(index + 3)) == ("pg_catalog", ".");
+            let parse_name = || parse_object_name(&self.strings[token.value as usize]).ok();
+            let reference = match self.peek_at(index + if is_qualified { 4 } else { 2 }) {
+                "regclass" => Reference::Literal(parse_name()?),
+                "regnamespace" => Reference::Schema(parse_name()?.name),
+                _ => return None,
+            };
+            Some((token.start as usize..token.end as usize, reference))
         }))
     }
 

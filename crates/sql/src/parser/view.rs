@@ -49,7 +49,8 @@ impl Parser<'_> {
             "security_barrier" if !is_materialized => {
                 let name = self.advance();
                 let value = self.parse_after(&["="], Self::parse_setting_value)?;
-                options.is_security_barrier = value.map_or(Ok(true), |text| OptionValue::Text(text).to_bool(name))?;
+                options.is_security_barrier =
+                    Some(value.map_or(Ok(true), |text| OptionValue::Text(text).to_bool(name))?);
             }
             "time" => {
                 self.expect_all(&["time", "zone"])?;

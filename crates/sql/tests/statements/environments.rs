@@ -166,6 +166,7 @@ fn an_upgrade_keeps_the_oid_of_a_schema_constant_or_refuses_the_view() {
         session
             .execute(&format!("{setup}; CREATE MATERIALIZED VIEW v AS SELECT k, {columns} FROM keys; {ddl}"))
             .unwrap();
+        session.change_view("v", crate::repairs::remove_schema_oids);
         let get_plan = |session: &Session| {
             session.catalog.find_item("public", "v").unwrap().as_materialized_view().unwrap().plan.clone()
         };

@@ -2,25 +2,30 @@
 //! with PostgreSQL's in `crates/tidemark/tests/sql`.
 
 mod catalog;
+mod dependents;
 mod environments;
 mod extensions;
+mod guards;
 mod histories;
 mod limits;
 mod load_errors;
 mod optimizer_growth;
 mod plans;
 mod postponed_subqueries;
+mod printed_queries;
 mod privileges;
 mod read_sets;
+mod repairs;
 mod replanning;
 mod search_paths;
 mod stored_guards;
 mod stored_views;
 mod volatile_views;
 
-use tidemark_catalog::{Catalog, Item};
+use tidemark_catalog::{Catalog, CatalogOp, Item, ItemKind};
 use tidemark_repr::{SqlError, SqlResult};
-use tidemark_sql::{BindContext, BoundStatement, Plan, bind, parse};
+use tidemark_sql::plan::DdlStep;
+use tidemark_sql::{BindContext, BoundStatement, Plan, Statement, bind, parse};
 
 const SCHEMA: &str = "
     CREATE CLUSTER first;
@@ -45,11 +50,47 @@ impl Session {
     /// Binds every statement of `text` and applies those that change the catalog.
     fn execute(&mut self, text: &str) -> SqlResult<()> {
         for statement in parse(text)? {
-            if let Plan::Ddl(ddl) = bind(&self.catalog, &self.context, &statement, &[])?.plan {
-                self.catalog.apply_all(&ddl.operations, self.catalog.get_version() + 1000)?;
-            }
+            let operations = self.collect_operations(&self.catalog, &statement)?;
+            self.catalog.apply_all(&operations, self.catalog.get_version() + 1000)?;
         }
         Ok(())
+    }
+
+    /// Returns what the commit of `statement` applies, with the guards and the DDL among its steps.
+    fn collect_operations(&self, catalog: &Catalog, statement: &Statement) -> SqlResult<Vec<CatalogOp>> {
+        let Plan::Ddl(ddl) = bind(catalog, &self.context, statement, &[])?.plan else { return Ok(Vec::new()) };
+        let (mut catalog, mut operations) =
+            (catalog.clone(), Vec::from_iter(ddl.conditions.into_iter().map(CatalogOp::Require)));
+        for operation in ddl.operations {
+            operations.extend(catalog.list_guards(&operation));
+            // Later steps name the new table, so concurrent DDL must not take its identifier.
+            let operation = match operation {
+                CatalogOp::SupersedeTable { id, .. } => operation.with_reserved_id(id.0 + 1000),
+                _ => operation,
+            };
+            catalog.apply(&operation, 0)?;
+            operations.push(operation);
+        }
+        for step in &ddl.steps {
+            if let DdlStep::Ddl(statement) = step {
+                let step_operations = self.collect_operations(&catalog, &statement.0)?;
+                catalog.apply_all(&step_operations, 0)?;
+                operations.extend(step_operations);
+            }
+        }
+        Ok(operations)
+    }
+
+    /// Applies `change` to the stored view `name`, as an earlier release can have left it.
+    fn change_view(&mut self, name: &str, change: impl FnOnce(&mut Item)) {
+        let mut item = self.get_item(name).clone();
+        change(&mut item);
+        let operation = match item.kind {
+            ItemKind::MaterializedView(view) => CatalogOp::RebindView { id: item.id, view: Box::new(view) },
+            ItemKind::View(view) => CatalogOp::RebindPlainView { id: item.id, view: Box::new(view) },
+            _ => panic!("{name} is not a view"),
+        };
+        self.catalog.apply(&operation, 0).unwrap();
     }
 
     fn bind_statement(&self, text: &str) -> BoundStatement {

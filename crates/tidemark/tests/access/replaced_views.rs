@@ -27,11 +27,8 @@ async fn a_repeated_definition_replaces_a_view_only_if_its_meaning_has_changed()
             ("SELECT concat(id, at) FROM trips", set_zone, kind == "VIEW"),
             ("SELECT to_jsonb(trips) FROM trips", set_zone, kind == "VIEW"),
             ("SELECT date_trunc('day', at) FROM trips", set_zone, kind == "VIEW"),
-            (
-                "SELECT id FROM trips WHERE id = 's'::regnamespace::oid",
-                "DROP SCHEMA s; CREATE SCHEMA s",
-                kind == "VIEW",
-            ),
+            ("SELECT id FROM trips WHERE id = 's'::regnamespace::oid", "DROP SCHEMA s; CREATE SCHEMA s", false),
+            ("SELECT id FROM trips WHERE id = 's'::regnamespace::oid", add_column, true),
             ("SELECT id FROM trips WHERE at > '2020-01-01'", set_zone, false),
             ("SELECT at::date FROM trips", set_zone, kind == "VIEW"),
         ] {
@@ -39,6 +36,14 @@ async fn a_repeated_definition_replaces_a_view_only_if_its_meaning_has_changed()
             query_rows(&client, "SET TimeZone = 'UTC'; CREATE TABLE trips (id int, at timestamptz)").await;
             let created_at = run_and_get_definition_time(&client, &definition).await;
             query_rows(&client, change).await;
+            // A materialized view keeps its zone unless the statement names one.
+            let definition = match kind != "VIEW" && change == set_zone {
+                true => {
+                    assert_eq!(run_and_get_definition_time(&client, &definition).await, created_at, "{definition}");
+                    format!("CREATE OR REPLACE {kind} v WITH (TIME ZONE 'Asia/Tokyo') AS {query}")
+                }
+                false => definition,
+            };
             assert_eq!(run_and_get_definition_time(&client, &definition).await == created_at, is_kept, "{definition}");
             query_rows(&client, "DROP TABLE trips CASCADE").await;
         }
@@ -92,7 +97,7 @@ async fn another_zone_replaces_only_the_materialized_views_whose_rows_depend_on_
         ),
         ("SELECT (array_agg(at ORDER BY id))[1] FROM trips", true),
     ] {
-        let define = |zone| format!("SET TimeZone = '{zone}'; CREATE OR REPLACE MATERIALIZED VIEW v AS {query}");
+        let define = |zone| format!("CREATE OR REPLACE MATERIALIZED VIEW v WITH (TIME ZONE '{zone}') AS {query}");
         let created_at = run_and_get_definition_time(&client, &define("Europe/Paris")).await;
         let later_created_at = run_and_get_definition_time(&client, &define("America/Denver")).await;
         assert_eq!(later_created_at == created_at, is_kept, "{query}");

@@ -1,5 +1,7 @@
 //! Changes to views, tables, names and roles while they are in use.
 
+mod definitions;
+mod primary_keys;
 mod renames;
 mod replacements;
 mod result_copy;
