@@ -77,9 +77,10 @@ impl MetadataDraft {
 
     /// Adds a client's DDL. A panic refuses it, because the client would send it to each further leader too.
     fn try_push_ddl(&mut self, operations: Vec<CatalogOp>) -> SqlResult<()> {
-        // The operations change only a copy of the catalog until all have succeeded.
+        let previous_catalog = self.metadata.catalog.clone();
         let push_change = AssertUnwindSafe(|| self.try_push_change(MetadataChange::Ddl(operations)));
         contain_panics(|| catch_unwind(push_change)).unwrap_or_else(|_| {
+            self.metadata.catalog = previous_catalog;
             Err(SqlError::internal("the coordinator panicked while applying the DDL, and refused it"))
         })
     }

@@ -62,12 +62,7 @@ pub struct PendingDdl {
 
 impl PendingDdl {
     pub fn new(catalog: Arc<Catalog>) -> Self {
-        Self {
-            base_version: catalog.get_version(),
-            catalog,
-            statements: Vec::new(),
-            reserved_ids: Arc::default(),
-        }
+        Self { base_version: catalog.get_version(), catalog, statements: Vec::new(), reserved_ids: Arc::default() }
     }
 
     /// Returns the operations that change the catalog.
