@@ -59,6 +59,10 @@ groups:
         expr: tidemark_suspended_index_builds > 0
         for: 1m
         labels: { severity: page }
+      - alert: SourceStopped
+        expr: max by (source) (tidemark_source_stopped) == 1
+        for: 1m
+        labels: { severity: page }
       - alert: ReadsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(tidemark_sql_read_seconds_bucket[1m]))) > 0.05
         for: 5m

@@ -61,6 +61,12 @@ pub enum SourceOp {
     Stop { name: String, version: u64, error: String },
     /// Forgets a dropped source whose slots are gone.
     RecordRelease { token: u64 },
+    /// Like `Resume`, but a slot of another deployment stays that deployment's until `SetSlotOwnership`.
+    Restart { name: String },
+    /// Records whether `version` of a source owns its slots.
+    SetSlotOwnership { name: String, version: u64, is_owner: bool },
+    /// Stores where the deployment runs. If it `is_copy`, it gives up all slots, and stops the sources that have one.
+    RecordLocations { locations: Vec<String>, is_copy: bool },
 }
 
 impl From<SourceOp> for CatalogOp {
@@ -305,6 +311,22 @@ impl Catalog {
                 self.modify_source(&name)?.error = Some(error);
             }
             SourceOp::RecordRelease { token } => drop(sources.dropped_sources.remove(&token)),
+            SourceOp::Restart { name } => self.restart_source(&name)?.error = None,
+            SourceOp::SetSlotOwnership { name, version, is_owner } => {
+                sources.require_version(&name, version)?;
+                self.modify_source(&name)?.is_restored = !is_owner;
+            }
+            SourceOp::RecordLocations { locations, is_copy } => {
+                sources.locations = locations;
+                if is_copy {
+                    sources.dropped_sources.clear();
+                    let copied = sources.list_sources().filter(|source| source.upstream.get_connection().is_some());
+                    for name in Vec::from_iter(copied.map(|source| source.name.clone())) {
+                        self.restart_source(&name)?
+                            .stop_as_copy("copied or moved with the directories of its deployment");
+                    }
+                }
+            }
         }
         Ok(())
     }

@@ -110,7 +110,7 @@ pub struct Source {
     pub upstream: Upstream,
     /// A random number, which names what the upstream keeps for the source.
     pub token: u64,
-    /// Whether `token` came with a backup, and so may still be in use by another deployment.
+    /// Whether another deployment may use `token`, as after a restore or in a copy. The slots of such a source are never dropped.
     pub is_restored: bool,
     /// The catalog version of the last change that restarts the source.
     pub version: u64,
@@ -149,6 +149,15 @@ impl Source {
         self.error.as_ref().map_or(Ok(()), |_| Err(error().with_hint("tidemark.sources has the cause and the remedy.")))
     }
 
+    /// Stops a source whose slot belongs to another deployment. `origin` completes the sentence "the source was".
+    pub(crate) fn stop_as_copy(&mut self, origin: &str) {
+        self.is_restored = true;
+        self.error = Some(format!(
+            "the source was {origin}. Run ALTER SOURCE ... REFRESH for a new slot and snapshot, or ALTER SOURCE ... RESUME to take \
+             over the slot of the original."
+        ));
+    }
+
     /// Lists all its tables, the progress table included.
     pub fn list_table_ids(&self) -> impl Iterator<Item = CollectionId> {
         self.tables.iter().map(|table| table.id).chain([self.progress_table])
@@ -163,6 +172,9 @@ pub struct SourceCatalog {
     pub(crate) sources: BTreeMap<String, Arc<Source>>,
     /// By the token of the source.
     pub(crate) dropped_sources: BTreeMap<u64, Credentials>,
+    /// Where the deployment that owns the slots runs. A copy of its directories shares none of these. Empty until the first connection.
+    #[serde(default)]
+    pub(crate) locations: Vec<String>,
 }
 
 pub(crate) fn build_undefined_error(kind: &str, name: &str) -> SqlError {
@@ -188,6 +200,11 @@ impl SourceCatalog {
     /// Lists the tokens whose replication slots must be dropped, with the way to their upstreams.
     pub fn list_dropped_sources(&self) -> impl Iterator<Item = (u64, &Credentials)> {
         self.dropped_sources.iter().map(|(token, credentials)| (*token, credentials))
+    }
+
+    /// Returns the locations of the last [`SourceOp::RecordLocations`](crate::SourceOp::RecordLocations).
+    pub fn get_locations(&self) -> &[String] {
+        &self.locations
     }
 
     /// Returns the source `name`, or the error that it does not exist.
@@ -216,18 +233,14 @@ impl SourceCatalog {
 
     /// Returns the result of a restore of `backup` that adds `id_offset` to all identifiers. It leaves the upstreams alone.
     pub(crate) fn adopt_backup(&self, backup: &Self, id_offset: u32) -> Self {
-        let mut copy = Self { dropped_sources: self.dropped_sources.clone(), ..backup.clone() };
+        let mut copy =
+            Self { dropped_sources: self.dropped_sources.clone(), locations: self.locations.clone(), ..backup.clone() };
         for source in copy.sources.values_mut().map(Arc::make_mut) {
             source.progress_table.0 += id_offset;
             for table in &mut source.tables {
                 (table.id.0, table.loaded_at) = (table.id.0 + id_offset, table.loaded_at.and(Some(0)));
             }
-            source.is_restored = true;
-            source.error = Some(
-                "the source was restored from a backup. Run ALTER SOURCE ... REFRESH for a new slot and snapshot, or \
-                 ALTER SOURCE ... RESUME to take over the slot of the original."
-                    .into(),
-            );
+            source.stop_as_copy("restored from a backup");
         }
         copy
     }

@@ -42,6 +42,9 @@ pub struct Config {
     /// No cut gets an earlier timestamp, in milliseconds since 1970.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=crate::term::MAX_REQUESTED_TIMESTAMP))]
     pub min_timestamp: u64,
+    /// Stands for --coordinators in the detection of copies, if those addresses change at every start.
+    #[arg(long, hide = true)]
+    pub location: Option<String>,
     /// For fault tests: a file with a signed number of milliseconds to add to the wall clock.
     #[arg(long, hide = true)]
     pub clock_offset_file: Option<std::path::PathBuf>,

@@ -63,6 +63,8 @@ pub(crate) struct Leader {
     pub(crate) upgrade: Upgrade,
     /// The next cut raises the number of coordinators to this.
     pub(crate) coordinator_count: usize,
+    /// The `--coordinators` of this process.
+    pub(crate) coordinator_addresses: Vec<String>,
     loads: ViewLoads,
     backpressure: Backpressure,
     /// The last compaction command.
@@ -106,6 +108,7 @@ impl Leader {
             admission: DdlAdmission::default(),
             upgrade: Upgrade::default(),
             coordinator_count: 0,
+            coordinator_addresses: Vec::new(),
             loads: ViewLoads::default(),
             backpressure: Backpressure::default(),
             compaction: Arc::default(),
@@ -267,6 +270,11 @@ impl Leader {
         let min_catalog_version = state.metadata.catalog.get_last_invalidation_version();
         let is_upgraded = self.upgrade.push_step(&mut draft, &mut command);
         draft.push_changes(crate::cluster_version::plan_first_version(&state.metadata));
+        draft.push_changes(crate::locations::plan_locations(
+            &state.metadata,
+            &self.config,
+            &self.coordinator_addresses,
+        ));
         self.admission.start_command();
         let logs = self.cut_builder.build_advances(time.timestamp, min_catalog_version, |decision| {
             let operations = &decision.dependencies.operations;

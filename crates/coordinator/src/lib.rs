@@ -19,6 +19,7 @@ mod history;
 mod lanes;
 mod leader;
 mod loads;
+mod locations;
 mod log_balance;
 mod log_leaders;
 mod machine;
@@ -95,6 +96,7 @@ pub struct CoordinatorContext {
 /// What outlives a term.
 struct Coordinator {
     config: Config,
+    addresses: Vec<String>,
     machine: ReplicatedMachine<bool>,
     state: Arc<RwLock<State>>,
     network: Network,
@@ -134,6 +136,7 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
     let network = &context.network;
     let coordinator = Arc::new(Coordinator {
         config,
+        addresses: context.coordinator_addresses.clone(),
         peers: peers::Peers::start(
             network,
             &context.coordinator_addresses,

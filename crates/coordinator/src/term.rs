@@ -54,6 +54,7 @@ impl LeaderTerm {
         let mut leader = Leader::new(&coordinator.config, &state, coordinator.get_now_ms());
         // No voter is removed before a cut has recorded their number, and none is added before a cut has counted it.
         leader.coordinator_count = coordinator.machine.get_group().get_status().voters.len();
+        leader.coordinator_addresses.clone_from(&coordinator.addresses);
         let broadcast_metadata = Mutex::new(state.metadata.clone());
         drop(state);
         Self {

@@ -38,6 +38,10 @@ pub async fn print_status(target: TargetOptions) -> anyhow::Result<()> {
     });
     print_table("Stopped replicas of running views", &["name", "worker"], stopped.collect());
 
+    // An error can quote a row, so only `tidemark.sources` shows it.
+    let stopped_sources = metadata.catalog.get_sources().list_sources().filter(|source| source.error.is_some());
+    print_table("Stopped sources", &["name"], stopped_sources.map(|source| vec![source.name.clone()]).collect());
+
     let (unplaceable, others): (Vec<_>, Vec<_>) =
         description.operations.iter().partition(|operation| operation.is_unplaceable());
     for (title, operations) in [("Replicas that fit on no worker", unplaceable), ("Operations", others)] {

@@ -91,6 +91,9 @@ fn record_collections(control: &ControlClient, metadata: &Metadata) {
     let catalog = &metadata.catalog;
     gauge!("tidemark_read_timestamp_seconds").set(control.get_published().timestamp as f64 / 1e3);
     gauge!("tidemark_collections").set(catalog.list_collections().count() as f64);
+    for source in catalog.get_sources().list_sources() {
+        gauge!("tidemark_source_stopped", "source" => source.name.clone()).set(u8::from(source.error.is_some()));
+    }
     let lags = lag::find_lags(control, metadata);
     gauge!("tidemark_lagging_collections").set(lags.len() as f64);
     for (item, lag) in lags.iter().filter_map(|(id, lag)| Some((catalog.get_item(*id)?, lag))) {

@@ -169,7 +169,11 @@ pub fn list_nodes(
     let share_threads = |divisor: usize| format!("--threads={}", (core_count / divisor).max(1));
     let mut nodes = Vec::new();
     for (index, address) in deployment.coordinator_addresses.iter().enumerate() {
-        let flags = [format!("--listen={address}"), format!("--log-replicas={}", counts.ingest_workers.min(3))];
+        let flags = [
+            format!("--listen={address}"),
+            format!("--log-replicas={}", counts.ingest_workers.min(3)),
+            format!("--location={}", directory.canonicalize()?.display()),
+        ];
         nodes.push(build_node(Role::Coordinator, index, &flags));
     }
     for index in 0..counts.ingest_workers {
