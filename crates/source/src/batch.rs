@@ -20,6 +20,8 @@ pub struct Batch {
     pub offset: String,
     /// The upstream's clock at `offset`, as the value of a `timestamptz`.
     pub upstream_time_us: i64,
+    /// Identifies the last transaction before `offset`, if the connector knows it.
+    pub last_transaction: Option<String>,
     /// The connector's new description of the upstream. It declares that all tables of the source have their snapshot.
     pub state: Option<String>,
     /// Changes to the definitions of the tables. They require `state`.

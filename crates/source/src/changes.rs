@@ -41,7 +41,6 @@ impl Changes {
 
     /// Appends a change of the given `kind`, such as `UPSERT`, to `table`.
     pub fn push_change(&mut self, table: &Item, row: &RowRef, kind: Diff, kept_columns: &[usize]) -> SqlResult<()> {
-        self.spill_if_full()?;
         let (runs, is_clear) = (self.runs.entry(table.id).or_default(), kind == CLEAR);
         let mut byte_count = row.as_bytes().len() + 2;
         if is_clear || runs.last().is_none_or(|run| run.is_clear || run.header.kept_columns != kept_columns) {
@@ -57,7 +56,7 @@ impl Changes {
         runs.last_mut().expect("a run is open").changes.push(row, kind);
         self.buffered_bytes += byte_count;
         self.total_bytes += byte_count;
-        Ok(())
+        self.spill_if_full()
     }
 
     /// Appends the deletion of all rows of `table`.

@@ -16,14 +16,22 @@ use std::sync::Arc;
 
 use tidemark_catalog::{Catalog, CatalogCondition, CatalogOp, Source, SourceOp};
 use tidemark_protocol::write::{CommitRequest, PartitionReads, PartitionWrites, UPSERT};
-use tidemark_repr::{CollectionId, PartitionId, SqlResult, Timestamp, planted};
+use tidemark_repr::{CollectionId, Datum, PartitionId, Row, SqlError, SqlResult, Timestamp, planted};
 
 use crate::batch::{Batch, BatchQueue};
-use crate::error::SourceError;
+use crate::error::{SourceError, SourceResult};
 use crate::{Clients, Progress};
 
 /// An error can quote a value of any size.
 const MAX_ERROR_BYTES: usize = 4096;
+
+fn build_view_error(error: SqlError) -> SourceError {
+    let detail = error.detail.as_ref().map_or(String::new(), |detail| format!(" ({detail})"));
+    SourceError::new_fatal(
+        format!("a view cannot follow a change of the upstream's columns: {}{detail}", error.message),
+        "Replace or drop that view, and run ALTER SOURCE ... RESUME.",
+    )
+}
 
 /// The only writer of a source during one epoch.
 pub struct Committer<'a> {
@@ -39,7 +47,9 @@ impl<'a> Committer<'a> {
     /// Starts the next epoch. Also returns a catalog that has all changes of the earlier epochs.
     pub async fn start_epoch(clients: &'a Clients, source: &'a Source) -> SqlResult<(Self, Arc<Catalog>)> {
         let snapshot = clients.reads.acquire_read_snapshot().await;
-        let stored = Progress::read_table(&clients.peeks, source.progress_table, snapshot.timestamp).await?;
+        let mut stored = Progress::read_table(&clients.peeks, source.progress_table, snapshot.timestamp).await?;
+        let column_count = snapshot.catalog.require_item(source.progress_table)?.get_columns().len();
+        stored.lacks_last_column = column_count < Progress::list_columns().len();
         let mut committer = Self { clients, source, progress: stored.clone(), timestamp: snapshot.timestamp };
         committer.commit_request(CommitRequest::default(), Progress { epoch: stored.epoch + 1, ..stored }).await?;
         let metadata = clients.control.wait_for_metadata(clients.control.get_published().metadata_version).await;
@@ -51,7 +61,7 @@ impl<'a> Committer<'a> {
     }
 
     /// Commits the batches of `queue` until it ends or one fails.
-    pub async fn commit_batches(&mut self, queue: &BatchQueue) -> SqlResult<()> {
+    pub async fn commit_batches(&mut self, queue: &BatchQueue) -> SourceResult<()> {
         while let Some(batch) = queue.pop_batches().await {
             let offset = batch.offset.clone();
             self.commit_batch(batch).await?;
@@ -60,10 +70,28 @@ impl<'a> Committer<'a> {
         Ok(())
     }
 
-    async fn commit_batch(&mut self, batch: Batch) -> SqlResult<()> {
-        let Batch { changes, offset, upstream_time_us, state, operations } = batch;
+    async fn commit_batch(&mut self, batch: Batch) -> SourceResult<()> {
+        let Batch { changes, offset, upstream_time_us, last_transaction, state, mut operations } = batch;
         let (mut request, Source { name, version, .. }) = (changes.into_request(), self.source);
-        let operations = tidemark_sql::append_view_changes(&self.clients.control.get_metadata().catalog, operations)?;
+        let lacks_last_column = self.progress.lacks_last_column && state.is_none();
+        if self.progress.lacks_last_column && state.is_some() {
+            let (table, column) =
+                (self.source.progress_table, Progress::list_columns().pop().expect("there are columns"));
+            operations.push(CatalogOp::AddColumn {
+                table,
+                column,
+                default: None,
+                existing_value: Row::pack([Datum::Null]),
+            });
+        }
+        let control = &self.clients.control;
+        let catalog = control.wait_for_metadata(control.get_published().metadata_version).await.catalog.clone();
+        let operations = tidemark_sql::append_view_changes(&catalog, operations).map_err(build_view_error)?;
+        // A batch proves that the takeover of the slot has succeeded.
+        if catalog.get_sources().require_source(name)?.is_restored {
+            let takeover = SourceOp::SetSlotOwnership { name: name.clone(), version: *version, is_owner: true };
+            request.dependencies.operations.push(takeover.into());
+        }
         let update =
             state.map(|state| SourceOp::RecordState { name: name.clone(), version: *version, state, operations });
         request.dependencies.operations.extend(update.map(CatalogOp::from));
@@ -78,9 +106,9 @@ impl<'a> Committer<'a> {
         if planted::is_active("source-offset-after-rows") {
             self.commit_request(std::mem::take(&mut request), self.progress.clone()).await?;
         }
-        let (offset, upstream_time_us) = (Some(offset), Some(upstream_time_us));
-        self.commit_request(request, Progress { epoch: self.progress.epoch, offset, upstream_time_us, error: None })
-            .await?;
+        let (epoch, offset, upstream_time_us) = (self.progress.epoch, Some(offset), Some(upstream_time_us));
+        let progress = Progress { epoch, offset, upstream_time_us, error: None, last_transaction, lacks_last_column };
+        self.commit_request(request, progress).await?;
         metrics::counter!("tidemark_source_changes_total", "source" => name.clone())
             .increment(row_counts.values().sum());
         row_counts.into_iter().for_each(|(table, row_count)| self.clients.admission.record_commit(table, row_count));
@@ -91,8 +119,12 @@ impl<'a> Committer<'a> {
     pub async fn report_error(mut self, error: &SourceError) -> SqlResult<()> {
         let (mut request, mut text) = (CommitRequest::default(), error.format_text());
         text.truncate(text.floor_char_boundary(MAX_ERROR_BYTES));
-        if let SourceError::Fatal(_) = error {
-            let Source { name, version, .. } = self.source;
+        let Source { name, version, .. } = self.source;
+        if let SourceError::Superseded(_) = error {
+            let release = SourceOp::SetSlotOwnership { name: name.clone(), version: *version, is_owner: false };
+            request.dependencies.operations.push(release.into());
+        }
+        if !matches!(error, SourceError::Transient(_)) {
             request
                 .dependencies
                 .operations

@@ -6,6 +6,7 @@ use tidemark_catalog::{
     Catalog, CatalogOp, DEFAULT_SCHEMA, QualifiedName, SourceOp, TableRequest, Upstream, build_source_table,
 };
 use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
+use tidemark_sql::limits::MAX_IDENTIFIER_BYTES;
 
 use crate::{Progress, counter, postgres};
 
@@ -19,6 +20,11 @@ pub struct TableLayout {
 
 /// The tables that an upstream offers, each with its layout or the reason why no source can follow it.
 pub type OfferedTables = BTreeMap<QualifiedName, SqlResult<TableLayout>>;
+
+/// Truncates an upstream's `name` as the parser truncates every identifier. It can be longer in UTF-8 than in the upstream's encoding.
+pub fn truncate_name(name: &str) -> &str {
+    &name[..name.floor_char_boundary(MAX_IDENTIFIER_BYTES)]
+}
 
 /// Returns the operations that the coordinator must apply for `operations`, which the binder has produced for `catalog`.
 pub async fn expand_operations(operations: &[CatalogOp], catalog: &Catalog) -> SqlResult<Vec<CatalogOp>> {
@@ -35,6 +41,15 @@ pub async fn expand_operations(operations: &[CatalogOp], catalog: &Catalog) -> S
                 expanded.push(build_source_table(progress_table, owner, Progress::list_columns(), vec![0])?);
             }
             SourceOp::Refresh { token, .. } => *token = rand::random(),
+            SourceOp::Resume { name } => {
+                let (source, name) = (catalog.get_sources().require_source(name)?, name.clone());
+                if source.is_restored && source.state.is_none() {
+                    // There is no offset from which a slot could be taken over.
+                    operation = SourceOp::Refresh { name, token: rand::random() };
+                } else if source.upstream.get_connection().is_some() {
+                    operation = SourceOp::Restart { name };
+                }
+            }
             SourceOp::AddTables { request, tables, .. } => {
                 let offered = Box::pin(list_offered_tables(&request.upstream, catalog)).await?;
                 *tables = select_tables(request, &offered)?;
@@ -64,7 +79,8 @@ async fn list_offered_tables(upstream: &Upstream, catalog: &Catalog) -> SqlResul
 
 /// Returns the upstream name and the own name of each requested table.
 fn select_tables(request: &TableRequest, offered: &OfferedTables) -> SqlResult<Vec<(QualifiedName, QualifiedName)>> {
-    let build_name = |name: &QualifiedName| QualifiedName { schema: request.schema.clone(), item: name.item.clone() };
+    let build_name =
+        |name: &QualifiedName| QualifiedName { schema: request.schema.clone(), item: truncate_name(&name.item).into() };
     let report = |message: String| SqlError::new(SqlState::UNDEFINED_TABLE, message);
     if offered.is_empty() {
         return Err(report("the publication has no tables".into()));
@@ -74,7 +90,8 @@ fn select_tables(request: &TableRequest, offered: &OfferedTables) -> SqlResult<V
     };
     let selected = selections.iter().map(|selection| {
         let mut candidates = offered.keys().filter(|name| {
-            name.item == selection.name && selection.schema.as_ref().is_none_or(|schema| *schema == name.schema)
+            truncate_name(&name.item) == selection.name
+                && selection.schema.as_ref().is_none_or(|schema| schema == truncate_name(&name.schema))
         });
         match (candidates.next(), candidates.next()) {
             (Some(name), None) => Ok((name.clone(), selection.alias.clone().unwrap_or_else(|| build_name(name)))),

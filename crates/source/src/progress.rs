@@ -17,26 +17,38 @@ pub struct Progress {
     pub upstream_time_us: Option<i64>,
     /// Why the last attempt to continue has failed.
     pub error: Option<String>,
+    /// Identifies the last transaction before `offset`, in the connector's notation.
+    pub(crate) last_transaction: Option<String>,
+    /// The table of a source that an earlier release has created lacks the last column until its next snapshot.
+    pub(crate) lacks_last_column: bool,
 }
 
 impl Progress {
     /// Lists the columns. The first is the key.
     pub(crate) fn list_columns() -> Vec<Column> {
         use ScalarType::*;
-        let columns =
-            [("shard", Int4), ("epoch", Int8), ("offset", Text), ("upstream_time", TimestampTz), ("error", Text)];
+        let columns = [
+            ("shard", Int4),
+            ("epoch", Int8),
+            ("offset", Text),
+            ("upstream_time", TimestampTz),
+            ("error", Text),
+            ("last_transaction", Text),
+        ];
         columns.map(|(name, scalar_type)| Column::new(name, scalar_type)).into()
     }
 
     pub(crate) fn pack_row(&self) -> Row {
         let upstream_time = self.upstream_time_us.map_or(Datum::Null, Datum::TimestampTz);
-        Row::pack([
+        let datums = [
             Datum::Int(0),
             Datum::Int(self.epoch),
             self.offset.as_deref().into(),
             upstream_time,
             self.error.as_deref().into(),
-        ])
+            self.last_transaction.as_deref().into(),
+        ];
+        Row::pack(datums.into_iter().take(datums.len() - usize::from(self.lacks_last_column)))
     }
 
     fn unpack_row(row: &RowRef) -> Self {
@@ -50,6 +62,8 @@ impl Progress {
             offset: get_text(2),
             upstream_time_us: get_number(3),
             error: get_text(4),
+            last_transaction: get_text(5),
+            lacks_last_column: false,
         }
     }
 

@@ -12,13 +12,13 @@ use tidemark_repr::{NodeId, SqlResult, Timestamp};
 use tidemark_runtime::pool::{self, Priority, Task, TaskControl};
 use tidemark_runtime::process::read_wall_clock;
 use tidemark_runtime::task::JoinSet;
-use tidemark_runtime::timing::{MAINTENANCE_INTERVAL, WARNING_INTERVAL};
+use tidemark_runtime::timing::{LONG_CALL_TIMEOUT, MAINTENANCE_INTERVAL, WARNING_INTERVAL};
 use tidemark_timeline::Backoff;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::batch::BatchQueue;
 use crate::committer::Committer;
-use crate::error::{SourceError, SourceResult};
+use crate::error::SourceResult;
 use crate::{Progress, counter, postgres};
 
 const RESTART_BACKOFF: Backoff = Backoff::new(MAINTENANCE_INTERVAL, WARNING_INTERVAL);
@@ -48,7 +48,7 @@ pub(crate) struct Epoch<'a> {
 /// The sources of one frontend. Dropping it stops them.
 pub struct Sources {
     clients: Arc<Clients>,
-    markers: postgres::MarkerWriter,
+    markers: Arc<postgres::MarkerWriter>,
     _supervisor: JoinSet<()>,
 }
 
@@ -57,7 +57,9 @@ impl Sources {
     pub fn start(clients: Clients) -> Self {
         let (clients, mut supervisor) = (Arc::new(clients), JoinSet::new());
         supervisor.spawn(supervise_sources(clients.clone()));
-        Self { clients, markers: postgres::MarkerWriter::default(), _supervisor: supervisor }
+        let markers = Arc::<postgres::MarkerWriter>::default();
+        supervisor.spawn(markers.clone().close_idle_connections());
+        Self { clients, markers, _supervisor: supervisor }
     }
 
     /// Returns the latest progress of `source`, and its age in milliseconds.
@@ -73,15 +75,27 @@ impl Sources {
         let Clients { control, reads, peeks, .. } = &*self.clients;
         source.check_not_stopped()?;
         let Some(credentials) = find_credentials(&control.get_metadata().catalog, source) else { return Ok(0) };
-        let marker = self.markers.write_marker(&credentials).await?;
+        let first_marker = self.markers.write_marker(&credentials).await?;
+        let (mut last_marker, mut written_at) = (first_marker.clone(), Instant::now());
         loop {
             let snapshot = reads.acquire_read_snapshot().await;
-            snapshot.catalog.get_sources().require_source(&source.name)?.check_not_stopped()?;
-            let progress = Progress::read_table(peeks, source.progress_table, snapshot.timestamp).await?;
-            if marker.is_reached(&progress, snapshot.catalog.get_sources().require_source(&source.name)?) {
-                return Ok(snapshot.timestamp);
+            let (timestamp, source) =
+                (snapshot.timestamp, snapshot.catalog.get_sources().require_source(&source.name)?.clone());
+            source.check_not_stopped()?;
+            let progress = Progress::read_table(peeks, source.progress_table, timestamp).await?;
+            if first_marker.is_reached(&progress, &source) || last_marker.is_reached(&progress, &source) {
+                return Ok(timestamp);
             }
-            control.wait_until_published(snapshot.timestamp + 1).await;
+            // The upstream may have become unreachable, or have been replaced by one that lacks the first marker.
+            if written_at.elapsed() >= LONG_CALL_TIMEOUT {
+                let credentials = find_credentials(&snapshot.catalog, &source);
+                drop(snapshot);
+                if let Some(credentials) = credentials {
+                    last_marker = self.markers.write_marker(&credentials).await?;
+                }
+                written_at = Instant::now();
+            }
+            control.wait_until_published(timestamp + 1).await;
         }
     }
 }
@@ -179,7 +193,7 @@ async fn run_epoch(clients: &Clients, source: &Source, backoff: &mut Backoff) ->
     if committer.get_progress().offset != epoch.progress.offset {
         *backoff = RESTART_BACKOFF;
     }
-    let error = result.err().map(SourceError::Transient).or(connector_error).expect("only a failure closes the queue");
+    let error = result.err().or(connector_error).expect("only a failure closes the queue").stop_if_repeatable();
     // The text can quote a row, which does not belong in a log file.
     tracing::warn!(source = source.name, "a source has failed; tidemark.sources has the cause");
     metrics::counter!("tidemark_source_failures_total", "source" => source.name.clone()).increment(1);
@@ -196,13 +210,30 @@ async fn produce_batches(epoch: &Epoch<'_>) -> SourceResult<Infallible> {
     }
 }
 
+/// Drops the slots with `token`. The credentials that were `stored` at the drop may be outdated, so this first tries each current
+/// connection that can be their successor.
+async fn drop_released_slots(catalog: &Catalog, token: u64, stored: &Credentials) -> SqlResult<()> {
+    let (sources, old) = (catalog.get_sources(), &stored.connection);
+    for (name, new) in Vec::from_iter(sources.list_connections()) {
+        let (current, is_same_server) =
+            (sources.resolve_connection(name)?, (&new.host, new.port) == (&old.host, old.port));
+        if current != *stored
+            && (is_same_server || new.database == old.database)
+            && postgres::drop_all_slots(&current, token).await.is_ok_and(|slot_count| is_same_server || slot_count > 0)
+        {
+            return Ok(());
+        }
+    }
+    postgres::drop_all_slots(stored, token).await.map(drop)
+}
+
 /// Drops the slots of the dropped source with `token`, however long its upstream is unreachable.
 async fn release_upstream(clients: &Clients, token: u64, credentials: &Credentials) {
     // A drop that is not published can still be undone.
     clients.control.wait_until_published(clients.control.get_metadata().timestamp).await;
     let mut backoff = RESTART_BACKOFF;
     loop {
-        let result = match postgres::drop_all_slots(credentials, token).await {
+        let result = match drop_released_slots(&clients.control.get_metadata().catalog, token, credentials).await {
             Ok(()) => clients.control.execute_ddl(vec![SourceOp::RecordRelease { token }.into()]).await,
             Err(error) => Err(error),
         };

@@ -5,24 +5,25 @@ use std::fmt::Display;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::BytesMut;
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::authentication::md5_hash;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
-use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Header, Message};
+use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Message};
 use postgres_protocol::message::frontend;
 use tidemark_catalog::{Credentials, PostgresConnection, SslMode};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_runtime::net::TcpStream;
-use tidemark_runtime::timing::LONG_CALL_TIMEOUT;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
+use tidemark_runtime::timing::{CALL_TIMEOUT, LONG_CALL_TIMEOUT};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, WriteHalf};
 use tokio::time::timeout;
 
+use super::receiver::Receiver;
 use super::tls::build_connector;
 
 /// They override the upstream's defaults, so that every connection prints a value exactly and alike, sees all rows or fails, and may
-/// take as long as a snapshot needs.
-const SETTINGS: [(&str, &str); 14] = [
+/// take as long as a snapshot needs. `lc_monetary` stays, because it decides what a stored `money` means.
+const SETTINGS: [(&str, &str); 15] = [
     ("application_name", "tidemark"),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO, MDY"),
@@ -30,21 +31,30 @@ const SETTINGS: [(&str, &str); 14] = [
     ("TimeZone", "UTC"),
     ("extra_float_digits", "3"),
     ("bytea_output", "hex"),
-    ("lc_monetary", "C"),
     ("search_path", "pg_catalog"),
     ("row_security", "off"),
     ("jit", "off"),
     ("statement_timeout", "0"),
     ("idle_in_transaction_session_timeout", "0"),
+    ("idle_session_timeout", "0"),
+    // An upstream that is decoding a large transaction of other tables answers only after half of this.
+    ("wal_sender_timeout", "60s"),
     // One connection of a snapshot can queue behind DDL that waits for another.
     ("lock_timeout", "10s"),
 ];
-const READ_BUFFER_BYTES: usize = 64 << 10;
-const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
+/// Versions before 17 refuse this setting at the start of a connection.
+const DISABLE_TRANSACTION_TIMEOUT: &str =
+    "SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'";
+/// The longest wait for the next byte of the stream or of an ordinary query.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// After each such silence of a slow query, another connection checks that the upstream is still working on it.
+const PROBE_INTERVAL: Duration = Duration::from_secs(20);
+/// A slow query may compute without a result for an hour. Its waits for locks do not count.
+const MAX_PROBE_COUNT: usize = 180;
 /// A host that has vanished is noticed after about ten times this.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
 
-trait Transport: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+pub(super) trait Transport: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Transport for T {}
 
 /// A row of a query in text format. NULL is the empty string.
@@ -55,7 +65,11 @@ pub fn build_connection_error(cause: impl Display) -> SqlError {
     SqlError::new(SqlState(*b"HV00N"), format!("the connection to the upstream has failed: {cause:#}"))
 }
 
-fn convert_error(body: &ErrorResponseBody) -> SqlError {
+pub fn build_timeout_error(duration: Duration) -> SqlError {
+    build_connection_error(format_args!("no answer within {duration:?}"))
+}
+
+pub(super) fn convert_error(body: &ErrorResponseBody) -> SqlError {
     let find_field = |tag| {
         let field = body.fields().find(|field| Ok(field.type_() == tag)).ok()??;
         Some(String::from_utf8_lossy(field.value_bytes()).into_owned())
@@ -69,66 +83,6 @@ fn convert_error(body: &ErrorResponseBody) -> SqlError {
     }
 }
 
-/// The receiving half of a [`Client`].
-pub struct Receiver {
-    stream: ReadHalf<Box<dyn Transport>>,
-    buffer: BytesMut,
-}
-
-impl Receiver {
-    /// Returns the tag and the length of the next message, if all of it has arrived.
-    fn find_buffered_message(&self) -> Option<(u8, usize)> {
-        let header = Header::parse(&self.buffer).ok()??;
-        Some((header.tag(), header.len() as usize + 1)).filter(|(_, length)| *length <= self.buffer.len())
-    }
-
-    /// Returns whether the next receive does not wait.
-    pub fn has_buffered_message(&self) -> bool {
-        self.find_buffered_message().is_some()
-    }
-
-    /// Receives the next message that is not informational. `None` is `CopyBothResponse`, which the codec does not know. Cancel safe.
-    async fn receive_message(&mut self) -> SqlResult<Option<Message>> {
-        loop {
-            if let Some((COPY_BOTH_RESPONSE_TAG, length)) = self.find_buffered_message() {
-                self.buffer.advance(length);
-                return Ok(None);
-            }
-            match Message::parse(&mut self.buffer).map_err(build_connection_error)? {
-                Some(Message::ErrorResponse(body)) => return Err(convert_error(&body)),
-                Some(Message::NoticeResponse(_) | Message::ParameterStatus(_) | Message::BackendKeyData(_)) => {}
-                Some(message) => return Ok(Some(message)),
-                None => {
-                    tidemark_runtime::pool::yield_if_quota_used().await;
-                    self.buffer.reserve(READ_BUFFER_BYTES);
-                    if self.stream.read_buf(&mut self.buffer).await.map_err(build_connection_error)? == 0 {
-                        return Err(build_connection_error("the upstream has closed it"));
-                    }
-                }
-            }
-        }
-    }
-
-    /// Receives the next row of a query, or `None` at its end.
-    pub async fn receive_row(&mut self) -> SqlResult<Option<DataRowBody>> {
-        loop {
-            match self.receive_message().await? {
-                Some(Message::DataRow(row)) => return Ok(Some(row)),
-                Some(Message::ReadyForQuery(_)) | None => return Ok(None),
-                Some(_) => {}
-            }
-        }
-    }
-
-    /// Receives the next message of a replication stream. Cancel safe.
-    pub async fn receive_copy_data(&mut self) -> SqlResult<Bytes> {
-        match self.receive_message().await? {
-            Some(Message::CopyData(body)) => Ok(body.into_bytes()),
-            _ => Err(build_connection_error("the upstream has ended the replication stream")),
-        }
-    }
-}
-
 /// The sending half of a [`Client`].
 pub struct Sender(WriteHalf<Box<dyn Transport>>);
 
@@ -136,8 +90,14 @@ impl Sender {
     pub async fn send_message(&mut self, encode: impl FnOnce(&mut BytesMut) -> std::io::Result<()>) -> SqlResult<()> {
         let mut buffer = BytesMut::new();
         encode(&mut buffer).map_err(build_connection_error)?;
-        self.0.write_all(&buffer).await.map_err(build_connection_error)?;
-        self.0.flush().await.map_err(build_connection_error)
+        let write = async {
+            self.0.write_all(&buffer).await?;
+            self.0.flush().await
+        };
+        timeout(SILENCE_TIMEOUT, write)
+            .await
+            .map_err(|_| build_timeout_error(SILENCE_TIMEOUT))?
+            .map_err(build_connection_error)
     }
 }
 
@@ -166,8 +126,24 @@ async fn open_transport(
     if stream.read_u8().await? != b'S' {
         return Err("it does not offer TLS; enable that, or use SSL MODE 'disable'".into());
     }
-    let (connector, name) = (build_connector(options)?, host.clone().try_into()?);
-    Ok(Box::new(connector.connect(name, stream).await?))
+    // TLS can send only some of the names that resolve. The verifier compares the host itself.
+    let name = host.clone().try_into().unwrap_or_else(|_| Ipv4Addr::UNSPECIFIED.into());
+    Ok(Box::new(build_connector(options)?.connect(name, stream).await?))
+}
+
+fn convert_row(row: &DataRowBody) -> SqlResult<TextRow> {
+    let values =
+        row.ranges().map(|range| Ok(String::from_utf8_lossy(&row.buffer()[range.unwrap_or(0..0)]).into_owned()));
+    values.collect().map_err(build_connection_error)
+}
+
+/// Returns the kind of event for which the session `process_id` waits, or `None` if it has ended or waits for its client.
+async fn probe_session(credentials: &Credentials, process_id: i32) -> SqlResult<Option<[String; 1]>> {
+    let sql = format!(
+        "SELECT wait_event_type FROM pg_stat_activity
+         WHERE pid = {process_id} AND coalesce(wait_event, '') NOT IN ('ClientRead', 'ClientWrite', 'WalSenderWriteData')"
+    );
+    Client::connect(credentials).await?.query_optional_row(&sql).await
 }
 
 impl Client {
@@ -185,16 +161,14 @@ impl Client {
         let options = &credentials.connection;
         let handshake = async {
             let (reader, writer) = tokio::io::split(open_transport(options).await.map_err(build_connection_error)?);
-            let mut client =
-                Self { receiver: Receiver { stream: reader, buffer: BytesMut::new() }, sender: Sender(writer) };
+            let mut client = Self { receiver: Receiver::new(reader), sender: Sender(writer) };
             let identity = [("user", &*options.user), ("database", &options.database), ("replication", replication)];
             let parameters = [&identity[..], &SETTINGS].concat();
             client.sender.send_message(|buffer| frontend::startup_message(parameters, buffer)).await?;
-            client.authenticate(credentials).await.map(|()| client)
+            client.authenticate(credentials).await?;
+            client.query_rows(DISABLE_TRANSACTION_TIMEOUT).await.map(|_| client)
         };
-        timeout(LONG_CALL_TIMEOUT, Box::pin(handshake))
-            .await
-            .map_err(|_| build_connection_error(format_args!("no answer within {LONG_CALL_TIMEOUT:?}")))?
+        timeout(LONG_CALL_TIMEOUT, Box::pin(handshake)).await.map_err(|_| build_timeout_error(LONG_CALL_TIMEOUT))?
     }
 
     async fn authenticate(&mut self, Credentials { connection, password }: &Credentials) -> SqlResult<()> {
@@ -206,7 +180,7 @@ impl Client {
         };
         let (Self { receiver, sender }, mut exchange) = (self, None);
         loop {
-            match (receiver.receive_message().await?, &mut exchange) {
+            match (receiver.receive_message(LONG_CALL_TIMEOUT).await?, &mut exchange) {
                 (Some(Message::ReadyForQuery(_)), None) => return Ok(()),
                 (Some(Message::AuthenticationOk), None) => {}
                 (Some(Message::AuthenticationCleartextPassword), None) => {
@@ -245,13 +219,37 @@ impl Client {
     pub async fn query_rows(&mut self, sql: &str) -> SqlResult<Vec<TextRow>> {
         self.send_query(sql).await?;
         let mut rows = Vec::new();
-        while let Some(row) = self.receiver.receive_row().await? {
-            let values = row
-                .ranges()
-                .map(|range| Ok(String::from_utf8_lossy(&row.buffer()[range.unwrap_or(0..0)]).into_owned()));
-            rows.push(values.collect().map_err(build_connection_error)?);
+        while let Some(row) = self.receiver.receive_row(SILENCE_TIMEOUT).await? {
+            rows.push(convert_row(&row)?);
         }
         Ok(rows)
+    }
+
+    /// Like [`Self::query_rows`], for a statement that can be silent for long. `credentials` must be those of this session.
+    pub async fn query_slow_rows(&mut self, sql: &str, credentials: &Credentials) -> SqlResult<Vec<TextRow>> {
+        self.send_query(sql).await?;
+        let mut rows = Vec::new();
+        while let Some(row) = self.receive_slow_row(credentials).await? {
+            rows.push(convert_row(&row)?);
+        }
+        Ok(rows)
+    }
+
+    /// Receives the next row of a statement that can be silent for long, or `None` at its end.
+    pub async fn receive_slow_row(&mut self, credentials: &Credentials) -> SqlResult<Option<DataRowBody>> {
+        let mut probe_count = 0;
+        loop {
+            let result = self.receiver.receive_row(PROBE_INTERVAL).await;
+            if !self.receiver.has_timed_out() || probe_count == MAX_PROBE_COUNT {
+                return result;
+            }
+            match Box::pin(probe_session(credentials, self.receiver.get_process_id())).await {
+                Ok(Some([wait_type])) => probe_count += usize::from(wait_type != "Lock"),
+                Err(error) if error.state == SqlState::TOO_MANY_CONNECTIONS => probe_count += 1,
+                // The answer may have been sent during the probe.
+                _ => return self.receiver.receive_row(CALL_TIMEOUT).await,
+            }
+        }
     }
 
     /// Runs `sql`, and returns the first `N` values of its first row, if it has one.

@@ -10,7 +10,8 @@ WITH RECURSIVE publication AS (
 ), tree (root, member) AS (
     SELECT oid, oid FROM published
     UNION ALL
-    SELECT root, inhrelid FROM tree JOIN pg_inherits ON inhparent = member JOIN pg_class ON oid = inhrelid WHERE relispartition
+    SELECT root, inhrelid FROM tree JOIN pg_inherits ON inhparent = member JOIN pg_class ON oid = inhrelid
+    WHERE relispartition AND NOT inhdetachpending
 ), ancestry (root, member) AS (
     SELECT oid, oid FROM published
     UNION ALL
@@ -31,8 +32,15 @@ WITH RECURSIVE publication AS (
 ), storage AS (
     SELECT root,
         json_object_agg(oid, relfilenode::int8) FILTER (WHERE relkind = 'r') AS files,
-        count(DISTINCT (relreplident, names)) FILTER (WHERE relkind = 'r' OR oid = root) > 1 AS has_mixed_identities
+        count(DISTINCT (relreplident, names)) FILTER (WHERE relkind = 'r' OR oid = root) > 1 AS has_mixed_identities,
+        min(relname::text) FILTER (WHERE relkind = 'f' OR (relkind = 'r' AND relpersistence <> 'p')) AS unlogged_member
     FROM tree JOIN pg_class ON oid = member LEFT JOIN keys ON indrelid = member
+    GROUP BY root
+), attachments AS (
+    -- A partition that is detached and attached again has a new row.
+    SELECT root, md5(string_agg(member || ':' || pg_inherits.xmin, ',' ORDER BY member)) AS version
+    FROM (TABLE tree UNION TABLE ancestry) AS relatives
+    JOIN pg_inherits ON inhrelid = member JOIN pg_class ON oid = member AND relispartition
     GROUP BY root
 ), memberships AS (
     SELECT root, array_agg(entry ORDER BY entry) AS entries
@@ -48,45 +56,57 @@ WITH RECURSIVE publication AS (
     ) AS membership (entry)
     GROUP BY root
 ), object_names (type_name, name) AS NOT MATERIALIZED (
-    -- The text of a value of these types is the current name of an object.
-    SELECT 'regclass', oid || oid::regclass::text FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace
-    UNION ALL SELECT 'regtype', oid || oid::regtype::text FROM pg_type WHERE oid >= 16384
-    UNION ALL SELECT 'regproc', oid || oid::regprocedure::text FROM pg_proc WHERE oid >= 16384
-    UNION ALL SELECT 'regoper', oid || oid::regoperator::text FROM pg_operator WHERE oid >= 16384
-    UNION ALL SELECT 'regcollation', oid || oid::regcollation::text FROM pg_collation WHERE oid >= 16384
-    UNION ALL SELECT 'regconfig', oid || oid::regconfig::text FROM pg_ts_config
-    UNION ALL SELECT 'regdictionary', oid || oid::regdictionary::text FROM pg_ts_dict
-    UNION ALL SELECT 'regnamespace', oid || nspname::text FROM pg_namespace
+    -- The text of a value of these types is the current name of an object. An xmin also shows a rename that was reverted.
+    SELECT 'regclass', oid || oid::regclass::text || coalesce((SELECT xmin::text FROM pg_type WHERE oid = reltype), '')
+    FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace
+    UNION ALL SELECT 'regtype', oid || oid::regtype::text || xmin FROM pg_type WHERE oid >= 16384
+    UNION ALL SELECT 'regproc', oid || oid::regprocedure::text || xmin FROM pg_proc WHERE oid >= 16384
+    UNION ALL SELECT 'regoper', oid || oid::regoperator::text || xmin FROM pg_operator WHERE oid >= 16384
+    UNION ALL SELECT 'regcollation', oid || oid::regcollation::text || xmin FROM pg_collation WHERE oid >= 16384
+    UNION ALL SELECT 'regconfig', oid || oid::regconfig::text || xmin FROM pg_ts_config
+    UNION ALL SELECT 'regdictionary', oid || oid::regdictionary::text || xmin FROM pg_ts_dict
+    UNION ALL SELECT 'regnamespace', oid || nspname::text || xmin FROM pg_namespace
     UNION ALL SELECT unnest(ARRAY['regrole', 'aclitem']), oid || rolname::text FROM pg_roles
-), name_columns AS MATERIALIZED (
-    SELECT DISTINCT attrelid, ltrim(typname, '_') AS column_type
-    FROM published JOIN pg_attribute ON attrelid = published.oid AND attname = ANY (attnames)
-    LEFT JOIN domains ON domain_oid = atttypid
-    JOIN pg_type ON pg_type.oid = coalesce(base_oid, atttypid)
-    WHERE typname ~ '^_?(reg|aclitem)' AND pg_type.oid < 16384
-), name_hashes AS (
-    SELECT attrelid, (SELECT sum(hashtext(name)) FROM object_names WHERE starts_with(column_type, type_name)) AS hash FROM name_columns
-), used_types AS (
-    SELECT atttypid AS oid FROM pg_attribute WHERE atttypid >= 16384
+), type_parts (root, part) AS (
+    -- The type of each published column, and all types that its values contain.
+    SELECT DISTINCT atttypid, atttypid FROM published JOIN pg_attribute ON attrelid = published.oid AND attname = ANY (attnames)
     UNION
-    SELECT base_oid FROM domains
-), type_definitions (oid, definition) AS (
-    SELECT oid, enumlabel::text FROM pg_enum
-    UNION ALL
-    SELECT oid, ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped ORDER BY 1)::text
-    FROM pg_type WHERE typtype = 'c' AND (oid IN (TABLE used_types) OR typarray IN (TABLE used_types))
+    SELECT root, contained FROM type_parts JOIN pg_type ON oid = part, LATERAL (
+        VALUES (typelem), (typbasetype)
+        UNION ALL SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)
+        UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+    ) AS parts (contained)
+    WHERE contained <> 0
+), part_versions AS MATERIALIZED (
+    -- Everything outside a value that decides its text.
+    SELECT oid AS part, CASE
+        WHEN typtype = 'e' THEN ARRAY(SELECT pg_enum.oid || ':' || xmin FROM pg_enum WHERE enumtypid = pg_type.oid ORDER BY 1)::text
+        WHEN typtype = 'c' THEN ARRAY(SELECT attisdropped FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 ORDER BY attnum)::text
+        WHEN oid = 'money'::regtype THEN current_setting('lc_monetary')
+        WHEN oid < 16384 AND typname ~ '^(reg|aclitem)' THEN
+            (SELECT coalesce(sum(hashtext(name)), 0) FROM object_names WHERE starts_with(typname::text, type_name))::text
+    END AS version
+    FROM pg_type WHERE oid IN (SELECT part FROM type_parts)
+), type_versions AS MATERIALIZED (
+    SELECT root, md5(string_agg(version, ',' ORDER BY part)) AS version,
+        bool_or(part IN ('regproc'::regtype, 'regoper'::regtype)) AS has_overloaded_names
+    FROM type_parts JOIN part_versions USING (part)
+    WHERE version IS NOT NULL
+    GROUP BY root
 )
 SELECT json_build_object(
     'publishes_all_changes', pubinsert AND pubupdate AND pubdelete AND pubtruncate,
-    'type_definitions', (SELECT coalesce(json_object_agg(oid, definition), '{}') FROM type_definitions),
     'tables', ARRAY(
         SELECT json_build_object(
+            'format', 1,
             'name', json_build_object('schema', schemaname, 'item', relname),
             'oid', published.oid::int8,
             'is_partitioned', relkind = 'p',
             'row_filter', rowfilter,
             'memberships', publication.xmin::text::int8 || entries,
-            'object_name_hash', (SELECT sum(hash) FROM name_hashes WHERE attrelid = published.oid),
+            'attachment_version', attachments.version,
+            'unlogged_member', unlogged_member,
+            'encoding', current_setting('server_encoding'),
             'files', coalesce(files, '{}'),
             'last_transaction_id', (
                 -- A table that a publication names cannot become unlogged.
@@ -107,9 +127,12 @@ SELECT json_build_object(
                         (SELECT json_build_array(base_oid::int8, base_modifier) FROM domains WHERE domain_oid = atttypid ORDER BY depth DESC LIMIT 1),
                         json_build_array(atttypid::int8, atttypmod)
                     ),
+                    'version', pg_attribute.xmin::text::int8,
+                    'type_version', type_versions.version,
+                    'has_overloaded_names', coalesce(has_overloaded_names, false),
                     'missing_value', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END
                 )
-                FROM pg_attribute
+                FROM pg_attribute LEFT JOIN type_versions ON type_versions.root = atttypid
                 WHERE attrelid = published.oid AND attnum > 0 AND attname = ANY (attnames)
                     -- Earlier versions list generated columns, but do not send them.
                     AND (attgenerated = '' OR current_setting('server_version_num')::int >= 180000)
@@ -119,6 +142,7 @@ SELECT json_build_object(
         FROM published
         JOIN storage ON storage.root = published.oid
         LEFT JOIN memberships ON memberships.root = published.oid
+        LEFT JOIN attachments ON attachments.root = published.oid
         LEFT JOIN keys ON indrelid = published.oid
     )
 )

@@ -29,6 +29,35 @@ impl fmt::Display for Lsn {
     }
 }
 
+/// Identifies a commit, also among histories that use the same positions. The default precedes all transactions of a slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Transaction {
+    /// The start of the commit record.
+    pub commit_position: Lsn,
+    pub id: u32,
+    pub time_us: i64,
+}
+
+impl Transaction {
+    /// Parses the result of `Display`, which the progress table stores.
+    pub fn parse_text(text: &str) -> SqlResult<Self> {
+        let mut parts = text.split(' ');
+        let commit_position = Lsn::parse_text(parts.next().unwrap_or_default())?;
+        let id = parts.next().unwrap_or_default().parse().map_err(build_connection_error)?;
+        Ok(Self {
+            commit_position,
+            id,
+            time_us: parts.next().unwrap_or_default().parse().map_err(build_connection_error)?,
+        })
+    }
+}
+
+impl fmt::Display for Transaction {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {} {}", self.commit_position, self.id, self.time_us)
+    }
+}
+
 /// One column of a row.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Value<'a> {
@@ -65,11 +94,7 @@ pub enum StreamMessage<'a> {
         position: Lsn,
         time_us: i64,
     },
-    /// `commit_position` is the start of the commit record.
-    Begin {
-        commit_position: Lsn,
-        transaction_id: u32,
-    },
+    Begin(Transaction),
     Commit {
         end_position: Lsn,
         time_us: i64,
@@ -88,6 +113,7 @@ pub enum StreamMessage<'a> {
     /// The result of `pg_logical_emit_message`.
     Marker {
         prefix: String,
+        position: Lsn,
     },
     /// The name of a type or of an origin.
     Ignored,
@@ -159,8 +185,8 @@ fn read_message<'a>(input: &mut &'a [u8]) -> Option<StreamMessage<'a>> {
     };
     Some(match input.try_get_u8().ok()? {
         b'B' => {
-            let (commit_position, _) = read_position_and_time(input)?;
-            StreamMessage::Begin { commit_position, transaction_id: input.try_get_u32().ok()? }
+            let (commit_position, time_us) = read_position_and_time(input)?;
+            StreamMessage::Begin(Transaction { commit_position, id: input.try_get_u32().ok()?, time_us })
         }
         b'C' => {
             let _flags_and_commit_position = input.split_off(..9)?;
@@ -174,8 +200,8 @@ fn read_message<'a>(input: &mut &'a [u8]) -> Option<StreamMessage<'a>> {
             StreamMessage::Truncate { oids: (0..count).map(|_| input.try_get_u32().ok()).collect::<Option<_>>()? }
         }
         b'M' => {
-            let _flags_and_position = input.split_off(..9)?;
-            StreamMessage::Marker { prefix: read_string(input)? }
+            let (_flags, position) = (input.try_get_u8().ok()?, Lsn(input.try_get_u64().ok()?));
+            StreamMessage::Marker { prefix: read_string(input)?, position }
         }
         b'O' | b'Y' => StreamMessage::Ignored,
         _ => return None,

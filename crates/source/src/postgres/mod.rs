@@ -3,19 +3,25 @@
 //! A table gets a snapshot at the start, and another whenever the stream cannot be trusted to have all its changes. A snapshot is one
 //! batch with the changes of the other tables up to its position, so all tables always show one state of the upstream.
 
+mod certificates;
 mod client;
 mod markers;
 mod messages;
+mod receiver;
+mod replay;
 mod rows;
 mod schema;
+mod signatures;
 mod slots;
 mod snapshot;
 mod stream;
 mod tables;
 mod tls;
+mod visibility;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::atomic::AtomicBool;
 
 pub use markers::MarkerWriter;
 use postgres_protocol::escape::escape_identifier;
@@ -23,9 +29,10 @@ use tidemark_catalog::Credentials;
 use tidemark_repr::{CollectionId, SqlResult, SqlState};
 
 use self::client::Client;
-use self::messages::Lsn;
+use self::messages::{Lsn, Transaction};
+use self::replay::Replay;
 use self::schema::Publication;
-use self::slots::{REFRESH_REMEDY, SystemIdentity, check_slot, drop_earlier_slots, format_slot_name, release_slot};
+use self::slots::{REFRESH_REMEDY, SystemIdentity, acquire_slot, check_slot, drop_earlier_slots, format_slot_name};
 use self::snapshot::Snapshot;
 use self::stream::{Checkpoint, StreamReader, send_feedback};
 use self::tables::Tables;
@@ -56,8 +63,8 @@ pub async fn list_tables(credentials: &Credentials, publication: &str) -> Source
     Ok(tables.iter().map(|table| (table.name.clone(), table.build_layout().map_err(Into::into))).collect())
 }
 
-/// Drops the slots of the source with `token`.
-pub async fn drop_all_slots(credentials: &Credentials, token: u64) -> SqlResult<()> {
+/// Drops the slots of the source with `token`, and returns their number.
+pub async fn drop_all_slots(credentials: &Credentials, token: u64) -> SqlResult<usize> {
     drop_earlier_slots(&mut Client::connect(credentials).await?, token, i64::MAX, "").await
 }
 
@@ -73,7 +80,6 @@ struct Connector<'a> {
     epoch: &'a Epoch<'a>,
     credentials: &'a Credentials,
     publication: &'a str,
-    client: Client,
     checkpoint: Checkpoint<'a>,
 }
 
@@ -85,10 +91,16 @@ pub async fn produce_batches(
 ) -> SourceResult<Infallible> {
     let tables = Tables::new(epoch.source, epoch.catalog)?;
     let offset = epoch.progress.offset.as_deref().map_or(Ok(Lsn::default()), Lsn::parse_text)?;
-    let mut client = Client::connect(credentials).await?;
-    drop_earlier_slots(&mut client, epoch.source.token, epoch.progress.epoch, &tables.state.slot).await?;
+    let last_transaction = epoch.progress.last_transaction.as_deref().map(Transaction::parse_text).transpose()?;
+    // Until a takeover has succeeded, all slots with the token belong to another deployment.
+    if !epoch.source.is_restored {
+        let mut client = Client::connect(credentials).await?;
+        drop_earlier_slots(&mut client, epoch.source.token, epoch.progress.epoch, &tables.state.slot).await?;
+    } else if tables.state.slot.is_empty() {
+        return Err(SourceError::new_fatal("the source has no offset from which to take over a slot", REFRESH_REMEDY));
+    }
     let mut connector =
-        Connector { epoch, credentials, publication, client, checkpoint: Checkpoint { tables, offset } };
+        Connector { epoch, credentials, publication, checkpoint: Checkpoint { tables, offset, last_transaction } };
     let mut stale_tables = epoch.source.needs_snapshot().then(BTreeSet::new);
     loop {
         let snapshot = match stale_tables {
@@ -102,16 +114,18 @@ pub async fn produce_batches(
 impl<'a> Connector<'a> {
     /// Reads the tables `ids` and all others that are stale. Without a stored slot, the new one becomes that of the source.
     async fn take_snapshot(&mut self, mut ids: BTreeSet<CollectionId>) -> SourceResult<PendingSnapshot<'a>> {
-        let (Epoch { source, progress, .. }, Checkpoint { tables, offset }) = (self.epoch, &mut self.checkpoint);
+        let (Epoch { source, progress, .. }, Checkpoint { tables, offset, last_transaction }) =
+            (self.epoch, &mut self.checkpoint);
         let mut exporter = Client::connect_for_replication(self.credentials).await?;
         let (slot, has_slot) = (format_slot_name(source.token, progress.epoch), !tables.state.slot.is_empty());
         // A source that cannot start must not leave a slot behind, which would keep the upstream's log.
-        tables.list_stale_tables(&Publication::fetch_description(&mut self.client, self.publication).await?)?;
+        tables.list_stale_tables(&Publication::fetch_description(&mut exporter, self.publication).await?)?;
         let (identity, _) = SystemIdentity::fetch_identity(&mut exporter).await?;
         let slot = if has_slot { format!("{slot}_{:08x}", rand::random::<u32>()) } else { slot };
         let mut snapshot = Snapshot::create_slot(self.credentials, exporter, &slot, has_slot).await?;
         if !has_slot {
             (tables.state.identity, tables.state.slot, *offset) = (identity, slot, snapshot.position);
+            *last_transaction = Some(Transaction::default());
             tables.mark_changed();
         }
         let (mut tables, position) = (tables.clone(), snapshot.position);
@@ -131,23 +145,26 @@ impl<'a> Connector<'a> {
 
     /// Queues batches from the checkpoint on, until the returned tables need a snapshot.
     async fn follow_stream(&mut self, snapshot: Option<PendingSnapshot<'a>>) -> SourceResult<BTreeSet<CollectionId>> {
-        let Checkpoint { tables: Tables { state, .. }, offset } = &self.checkpoint;
+        let Checkpoint { tables: Tables { state, .. }, offset, last_transaction } = &self.checkpoint;
         let mut replication = Client::connect_for_replication(self.credentials).await?;
         state.identity.check_history(&mut replication, *offset).await?;
-        release_slot(&mut self.client, &state.slot).await?;
+        let mut client = Client::connect(self.credentials).await?;
+        acquire_slot(&mut client, &state.slot, *offset).await?;
         let names = escape_identifier(self.publication).replace('\'', "''");
         let options = format!("proto_version '1', publication_names '{names}', messages 'true'");
-        let result = replication
-            .query_rows(&format!("START_REPLICATION SLOT {} LOGICAL {offset} ({options})", state.slot))
-            .await;
+        // Zero means the confirmed position.
+        let start = last_transaction.map_or(*offset, |_| Lsn::default());
+        let result =
+            replication.query_rows(&format!("START_REPLICATION SLOT {} LOGICAL {start} ({options})", state.slot)).await;
         // Nobody else can advance the slot from now on.
-        check_slot(&mut self.client, &state.slot, *offset).await?;
+        let confirmed = check_slot(&mut client, &state.slot, *offset).await?;
         result?;
-        let queue = &self.epoch.queue;
-        let reader = StreamReader::new(queue, self.publication, &mut self.client, &mut self.checkpoint, snapshot);
+        let (queue, is_verified) = (&self.epoch.queue, AtomicBool::new(false));
+        let replay = Replay::new(confirmed, *offset, *last_transaction, &is_verified);
+        let reader = StreamReader::new(queue, self.publication, &mut client, &mut self.checkpoint, snapshot, replay);
         let result = tokio::select! {
             biased;
-            Err(error) = send_feedback(&mut replication.sender, queue) => Err(error.into()),
+            Err(error) = send_feedback(&mut replication.sender, queue, &is_verified) => Err(error.into()),
             result = reader.read_stream(&mut replication.receiver) => result,
         };
         result.map_err(|error| match error {

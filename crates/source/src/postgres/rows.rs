@@ -5,12 +5,14 @@ use std::sync::Arc;
 use tidemark_catalog::Item;
 use tidemark_protocol::write::{ADD_COPY, DELETE, MOVE, REMOVE_COPY, UPSERT};
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Arena, Datum, RowPacker, TimeZone, decode_utf8, parse_text};
+use tidemark_repr::{Arena, Datum, Diff, RowPacker, TimeZone, decode_utf8, parse_text};
 
 use super::messages::{OldRow, Relation, Value};
+use super::receiver::MAX_UNRESERVED_BYTES;
 use super::schema::{TableDescription, find_scalar_type};
 use crate::changes::{Changes, compute_hidden_key};
-use crate::error::{SourceError, SourceResult};
+use crate::definition::truncate_name;
+use crate::error::{SourceError, SourceResult, VALUE_REMEDY};
 
 /// Errors quote at most this much of their cause, which contains the value.
 const MAX_CAUSE_LENGTH: usize = 200;
@@ -22,6 +24,8 @@ pub struct RowConverter {
     value_indexes: Vec<Option<usize>>,
     value_count: usize,
     has_key: bool,
+    /// A new key with such a character may have the text of another key.
+    is_ambiguous: Option<fn(char) -> bool>,
     packer: RowPacker,
     arena: Arena,
 }
@@ -33,13 +37,14 @@ impl RowConverter {
         let columns = item.get_columns().get(..names.len() + usize::from(hidden_key.is_some()))?;
         let value_indexes = columns.iter().enumerate().map(|(index, column)| match hidden_key == Some(index) {
             true => Some(None),
-            false => names.iter().position(|name| *name == column.name).map(Some),
+            false => names.iter().position(|name| truncate_name(name) == truncate_name(&column.name)).map(Some),
         });
         item.get_key_columns().iter().all(|index| *index < columns.len()).then_some(Self {
             item: item.clone(),
             value_indexes: value_indexes.collect::<Option<_>>()?,
             value_count: names.len(),
             has_key: hidden_key.is_none(),
+            is_ambiguous: None,
             packer: RowPacker::new(),
             arena: Arena::new(),
         })
@@ -47,7 +52,12 @@ impl RowConverter {
 
     /// Creates a converter for the rows of `relation`, unless `item` could lose a value or miss an old key.
     pub fn for_relation(item: &Arc<Item>, description: &TableDescription, relation: &Relation) -> Option<Self> {
-        let converter = Self::new(item, &Vec::from_iter(relation.columns.iter().map(|column| column.name.as_str())))?;
+        let names = Vec::from_iter(relation.columns.iter().map(|column| column.name.as_str()));
+        // In any other order, a name has meant another column.
+        if !description.columns.get(..names.len())?.iter().map(|column| &column.name).eq(&names) {
+            return None;
+        }
+        let converter = Self { is_ambiguous: description.find_key_ambiguity_test(), ..Self::new(item, &names)? };
         let sends_keys = !relation.has_full_identity && relation.columns.iter().any(|column| column.is_identity);
         for (index, value_index) in converter.value_indexes.iter().enumerate() {
             let Some(column) = value_index.map(|value_index| &relation.columns[value_index]) else { continue };
@@ -79,8 +89,10 @@ impl RowConverter {
         };
         datum.map(|datum| self.packer.push(datum)).and_then(|()| self.packer.check_size()).map_err(|error| {
             let (table, name, cause) = (&self.item.name, &column.name, &error.message);
-            let remedy = "Change the value upstream, or exclude its row from the publication. Then run ALTER SOURCE ... REFRESH.";
-            SourceError::new_fatal(format!("column \"{name}\" of {table} cannot store an upstream value: {cause:.MAX_CAUSE_LENGTH$}"), remedy)
+            SourceError::new_fatal(
+                format!("column \"{name}\" of {table} cannot store an upstream value: {cause:.MAX_CAUSE_LENGTH$}"),
+                VALUE_REMEDY,
+            )
         })
     }
 
@@ -101,10 +113,19 @@ impl RowConverter {
     /// Appends the insert of a row with all its `values`.
     pub fn insert_row(&mut self, values: &[Value<'_>], changes: &mut Changes) -> SourceResult<()> {
         self.pack_row(None, Some(values))?;
-        Ok(changes.push_change(&self.item, self.packer.as_row(), if self.has_key { UPSERT } else { ADD_COPY }, &[])?)
+        self.push_packed_row(if self.has_key { UPSERT } else { ADD_COPY }, &[], changes)
     }
 
-    /// Appends one change of the stream. Returns false if the upstream has omitted a value that the table does not have either.
+    fn push_packed_row(&mut self, kind: Diff, kept_columns: &[usize], changes: &mut Changes) -> SourceResult<()> {
+        changes.push_change(&self.item, self.packer.as_row(), kind, kept_columns)?;
+        if self.packer.as_row().as_bytes().len() > MAX_UNRESERVED_BYTES {
+            (self.packer, self.arena) = (RowPacker::new(), Arena::new());
+        }
+        Ok(())
+    }
+
+    /// Appends one change of the stream. Returns false if the upstream has omitted a value that the table does not have either, or if
+    /// the new key may collide with another.
     pub fn convert_change<'a>(
         &mut self,
         is_insert: bool,
@@ -141,12 +162,13 @@ impl RowConverter {
                 );
                 return Err(SourceError::new_fatal(
                     message,
-                    "Drop the table here, and run ALTER SOURCE ... ADD TABLES.",
+                    "Set REPLICA IDENTITY FULL upstream and run ALTER SOURCE ... REFRESH. If the upstream table has gained a key, you can \
+                     instead drop the table here and run ALTER SOURCE ... ADD TABLES.",
                 ));
             }
             if old_values.is_some() {
                 self.pack_row(None, old_values)?;
-                changes.push_change(&self.item, self.packer.as_row(), REMOVE_COPY, &[])?;
+                self.push_packed_row(REMOVE_COPY, &[], changes)?;
             }
             return new_values
                 .map_or(Ok(()), |values| self.insert_row(values, changes))
@@ -156,13 +178,21 @@ impl RowConverter {
             self.item.get_key_columns().iter().all(|index| get_value(old, *index) == get_value(new, *index))
         };
         let old_key = old_values.filter(|old| !new_values.is_some_and(|new| has_key_of(old, new)));
+        if let Some((is_ambiguous, values)) =
+            self.is_ambiguous.zip(new_values).filter(|_| is_insert || old_key.is_some())
+        {
+            let may_collide = |index: &usize| matches!(get_value(values, *index), Some(Value::Text(bytes)) if String::from_utf8_lossy(bytes).contains(is_ambiguous));
+            if self.item.get_key_columns().iter().any(may_collide) {
+                return Ok(false);
+            }
+        }
         let steps = match old_key.is_some() && !kept_columns.is_empty() {
             true => [(old_key, new_values, MOVE), (None, None, UPSERT)],
             false => [(old_key, None, DELETE), (None, new_values, UPSERT)],
         };
         for (key_values, row_values, kind) in steps.into_iter().filter(|(key, row, _)| key.or(*row).is_some()) {
             self.pack_row(key_values, row_values)?;
-            changes.push_change(&self.item, self.packer.as_row(), kind, &kept_columns)?;
+            self.push_packed_row(kind, &kept_columns, changes)?;
         }
         Ok(true)
     }

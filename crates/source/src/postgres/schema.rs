@@ -1,9 +1,10 @@
 //! What the upstream's catalog says about a publication, and what a change of that means for the tables that follow it.
 //!
 //! Much DDL changes rows without sending anything: a rewrite, a change of partitions or of the publication, or a renamed enum label.
-//! Each leaves a trace in the description. Unless a difference is known to leave all rows as they were, the table needs a new snapshot.
+//! Each leaves a trace in the description, also if it was reverted: the description has the versions of catalog rows, and not only their
+//! content. Unless a difference is known to leave all rows as they were, the table needs a new snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postgres_protocol::escape::escape_literal;
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use tidemark_catalog::{CatalogOp, Item, QualifiedName};
 use tidemark_repr::{Arena, Column, Datum, Row, ScalarType, TimeZone, parse_text};
 
 use super::client::{Client, build_connection_error};
-use crate::definition::TableLayout;
+use crate::definition::{TableLayout, truncate_name};
 use crate::error::{SourceError, SourceResult};
 
 /// Lower object identifiers mean the same type in every database.
@@ -24,22 +25,30 @@ pub type UpstreamType = (u32, i32);
 #[derive(Deserialize)]
 pub struct Publication {
     publishes_all_changes: bool,
-    /// The label of each enum value and the attributes of each composite type, which decide the text of stored values.
-    pub type_definitions: BTreeMap<u32, String>,
     pub tables: Vec<TableDescription>,
 }
 
 /// A published table. The catalog stores it as JSON, so a new field needs a default.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TableDescription {
+    /// A table whose description has an earlier format may have missed changes, so it needs a snapshot.
+    #[serde(default)]
+    format: u32,
     pub name: QualifiedName,
     pub oid: u32,
     pub is_partitioned: bool,
     pub row_filter: Option<String>,
     /// Identifies the versions of the catalog rows through which the table is published.
     memberships: Vec<u32>,
-    /// Covers the names that a column of a type such as `regclass` can print.
-    object_name_hash: Option<i64>,
+    /// Identifies the versions of the catalog rows that attach its partitions, and that attach it to its ancestors.
+    #[serde(default)]
+    attachment_version: Option<String>,
+    /// The name of the table itself or of a partition, if that is unlogged or foreign.
+    #[serde(default)]
+    unlogged_member: Option<String>,
+    /// The encoding of the database.
+    #[serde(default)]
+    encoding: String,
     /// The `relfilenode` of the table, or of each of its partitions.
     pub files: BTreeMap<u32, u32>,
     /// The transaction that last changed the table's row of `pg_class`, unless it may have rewritten rows.
@@ -60,6 +69,15 @@ pub struct ColumnDescription {
     pub declared_type: UpstreamType,
     /// It differs from `declared_type` for a domain.
     base_type: UpstreamType,
+    /// The transaction that last changed its row of `pg_attribute`.
+    #[serde(default)]
+    version: u32,
+    /// Covers what decides the text of its values: enum labels, attributes of composite types, names of objects and the currency.
+    #[serde(default)]
+    type_version: Option<String>,
+    /// Whether different values can have one text, as two functions of one name have as a `regproc`.
+    #[serde(default)]
+    has_overloaded_names: bool,
     /// The value in the rows that are older than the column, until the table is rewritten.
     missing_value: Option<String>,
 }
@@ -74,9 +92,22 @@ pub fn find_scalar_type((oid, modifier): UpstreamType) -> Option<ScalarType> {
     })
 }
 
+/// Returns a test for the characters that have several codes in `encoding`, or `None` if its conversion to UTF-8 is injective.
+fn find_ambiguity_test(encoding: &str) -> Option<fn(char) -> bool> {
+    match encoding {
+        // The extensions of NEC and IBM repeat these.
+        "EUC_JP" => Some(|character| "№℡ⅠⅡⅢⅣⅤⅥⅦⅧⅨⅩ√∠∩∪∫∵≒≡⊥㈱".contains(character)),
+        // These have their own codes, and are also part of codes for two characters.
+        "EUC_JIS_2004" => Some(|character| matches!(character, '\u{2e5}' | '\u{2e9}' | '\u{300}' | '\u{301}')),
+        // The whole first plane has a short and a long form.
+        "EUC_TW" => Some(|character| !character.is_ascii()),
+        _ => None,
+    }
+}
+
 impl ColumnDescription {
     fn to_column(&self) -> Column {
-        Column::new(&self.name, find_scalar_type(self.base_type).unwrap_or(ScalarType::Text))
+        Column::new(truncate_name(&self.name), find_scalar_type(self.base_type).unwrap_or(ScalarType::Text))
     }
 }
 
@@ -121,36 +152,74 @@ impl TableDescription {
             let remedy = "Give all the same primary key and REPLICA IDENTITY. An existing source then needs ALTER SOURCE ... RESUME.";
             return Err(SourceError::new_fatal(message, remedy));
         }
-        let find_column = |name: &String| self.columns.iter().position(|column| column.name == *name);
+        if let Some(member) = &self.unlogged_member {
+            let message =
+                format!("the upstream sends no changes of \"{member}\", an unlogged or foreign part of {}", self.name);
+            let remedy = "Run ALTER TABLE ... SET LOGGED upstream, or detach it. An existing source then needs ALTER SOURCE ... RESUME.";
+            return Err(SourceError::new_fatal(message, remedy));
+        }
+        let mut names = BTreeSet::new();
+        if let Some(column) = self.columns.iter().find(|column| !names.insert(truncate_name(&column.name))) {
+            let name = truncate_name(&column.name);
+            let message = format!(
+                "the names of two columns of the upstream table {} are both truncated to \"{name}\"",
+                self.name
+            );
+            let remedy = "Rename one upstream. An existing source then needs ALTER SOURCE ... RESUME.";
+            return Err(SourceError::new_fatal(message, remedy));
+        }
+        let find_column =
+            |name: &String| self.columns.iter().position(|column| column.name == *name && !column.has_overloaded_names);
         let key_columns = self.key_names.iter().map(find_column).collect::<Option<_>>().unwrap_or_default();
         Ok(TableLayout { columns: self.columns.iter().map(ColumnDescription::to_column).collect(), key_columns })
     }
 
-    /// Returns whether a value can contain an enum or a composite type.
-    pub fn has_custom_types(&self) -> bool {
-        self.columns.iter().any(|column| column.base_type.0 >= FIRST_UNSTABLE_OID)
+    /// Returns a test for the characters through which different keys of the upstream can have one text in UTF-8, if there are any.
+    pub fn find_key_ambiguity_test(&self) -> Option<fn(char) -> bool> {
+        use ScalarType::{Int2, Int4, Int8, Uuid};
+        let mut key_columns = self.columns.iter().filter(|column| self.key_names.contains(&column.name));
+        let may_have_text =
+            key_columns.any(|column| !matches!(find_scalar_type(column.base_type), Some(Int2 | Int4 | Int8 | Uuid)));
+        find_ambiguity_test(&self.encoding).filter(|_| may_have_text)
     }
 
-    /// Returns whether the stream has all changes of rows between this description and `later`. `truncation` is the last transaction
-    /// in the stream that has truncated the table.
-    pub fn is_continued_by(&self, later: &Self, truncation: Option<u32>) -> bool {
+    pub fn get_key_names(&self) -> &[String] {
+        &self.key_names
+    }
+
+    /// Returns whether the stream has all changes of the rows of `item` between this description and `later`. `truncation` is the last
+    /// transaction in the stream that has truncated the table.
+    pub fn is_continued_by(&self, later: &Self, item: &Item, truncation: Option<u32>) -> bool {
         let Some((kept_columns, added_columns)) = later.columns.split_at_checked(self.columns.len()) else {
             return false;
         };
         // A type changes without a rewrite only if all values keep their bytes, which fixes the text of a known type.
         let is_same_column = |(old, new): (&ColumnDescription, &ColumnDescription)| {
             let are_types_known = find_scalar_type(old.base_type).and(find_scalar_type(new.base_type)).is_some();
-            (old.number, &old.name) == (new.number, &new.name) && (old.base_type == new.base_type || are_types_known)
+            (old.number, &old.name, &old.type_version) == (new.number, &new.name, &new.type_version)
+                && (old.base_type == new.base_type || are_types_known)
         };
-        // Each partition has its own missing values, and the hidden key of a row depends on all its columns.
+        // Each partition has its own missing values, and the hidden key of a row depends on all its columns. The stream may have printed
+        // the values of an added column under any earlier version of its type.
         let are_added_values_known = !self.is_partitioned
-            && self.build_layout().is_ok_and(|layout| !layout.key_columns.is_empty())
+            && item.as_table().is_some_and(|table| table.hidden_key.is_none())
+            && added_columns.iter().all(|column| column.type_version.is_none())
             && added_columns.iter().map(|column| column.number).eq(self.attribute_count + 1..=later.attribute_count);
-        let is_truncated = !self.is_partitioned && truncation.is_some() && truncation == later.last_transaction_id;
-        (self.oid, &self.row_filter, &self.memberships, self.key_index)
-            == (later.oid, &later.row_filter, &later.memberships, later.key_index)
-            && self.object_name_hash == later.object_name_hash
-            && (self.files == later.files || is_truncated)
+        // A rewrite that changes values also changes the version of a column.
+        let is_only_truncated = !self.is_partitioned
+            && truncation.is_some()
+            && truncation == later.last_transaction_id
+            && self.columns == later.columns;
+        (self.format, self.oid, &self.row_filter, &self.memberships, &self.attachment_version, self.key_index)
+            == (
+                later.format,
+                later.oid,
+                &later.row_filter,
+                &later.memberships,
+                &later.attachment_version,
+                later.key_index,
+            )
+            && (self.files == later.files || is_only_truncated)
             && self.columns.iter().zip(kept_columns).all(is_same_column)
             && (added_columns.is_empty() || are_added_values_known)
     }
@@ -170,14 +239,14 @@ impl TableDescription {
         // Without a key, the table can follow any upstream table that logs whole rows.
         if original.hidden_key.is_none()
             && !own_key
-                .map(|index| &original.columns[*index].name)
-                .eq(key_columns.iter().map(|index| &columns[*index].name))
+                .map(|index| truncate_name(&original.columns[*index].name))
+                .eq(key_columns.iter().map(|index| columns[*index].name.as_str()))
         {
             return Err(report("its primary key or replica identity has changed".into()));
         }
         let mut table = original.clone();
         for (index, Column { name, scalar_type: old_type, .. }) in item.list_visible_columns() {
-            let column = columns.iter().find(|column| column.name == *name);
+            let column = columns.iter().find(|column| column.name == truncate_name(name));
             let new_type =
                 column.ok_or_else(|| report(format!("column \"{name}\" was dropped or renamed")))?.scalar_type;
             let new_type = match (*old_type, new_type) {
@@ -197,7 +266,7 @@ impl TableDescription {
         let mut operations =
             Vec::from_iter((table != *original).then(|| CatalogOp::AlterTable { id: item.id, table: table.into() }));
         for (column, description) in columns.into_iter().zip(&self.columns) {
-            if item.list_visible_columns().all(|(_, own)| own.name != column.name) {
+            if item.list_visible_columns().all(|(_, own)| truncate_name(&own.name) != column.name) {
                 let arena = Arena::new();
                 let parse_value = |text| parse_text(text, column.scalar_type, TimeZone::UTC, &arena);
                 let value = description.missing_value.as_deref().map_or(Ok(Datum::Null), parse_value);
@@ -206,5 +275,29 @@ impl TableDescription {
             }
         }
         Ok(operations)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_catalog::{Catalog, DEFAULT_SCHEMA, build_source_table};
+
+    use super::*;
+
+    /// As commit 86331099 stored it.
+    const EARLIER_DESCRIPTION: &str = r#"{"name": {"schema": "public", "item": "docks"}, "oid": 16384, "is_partitioned": false,
+        "row_filter": null, "memberships": [730], "object_name_hash": null, "files": {"16384": 16384}, "last_transaction_id": null,
+        "has_mixed_identities": false, "key_index": 16387, "key_names": ["id"], "attribute_count": 1,
+        "columns": [{"number": 1, "name": "id", "declared_type": [23, -1], "base_type": [23, -1], "missing_value": null}]}"#;
+
+    #[test]
+    fn a_table_that_an_earlier_release_has_loaded_needs_a_snapshot() {
+        let earlier: TableDescription = serde_json::from_str(EARLIER_DESCRIPTION).unwrap();
+        let (current, mut catalog) = (TableDescription { format: 1, ..earlier.clone() }, Catalog::default());
+        let TableLayout { columns, key_columns } = current.build_layout().unwrap();
+        catalog.apply(&build_source_table(&current.name, "postgres", columns, key_columns).unwrap(), 0).unwrap();
+        let item = catalog.find_item(DEFAULT_SCHEMA, "docks").unwrap();
+        assert!(current.is_continued_by(&current, item, None));
+        assert!(!earlier.is_continued_by(&current, item, None));
     }
 }

@@ -15,7 +15,7 @@ use super::messages::{Lsn, Value};
 use super::rows::RowConverter;
 use super::schema::TableDescription;
 use crate::changes::Changes;
-use crate::error::SourceResult;
+use crate::error::{SourceError, SourceResult, VALUE_REMEDY};
 
 const MAX_CONNECTION_COUNT: usize = 4;
 /// One query reads this many pages, by default 8 MiB.
@@ -58,14 +58,20 @@ impl Snapshot {
     ) -> SqlResult<Self> {
         let lifetime = if is_temporary { "TEMPORARY" } else { "" };
         let command = format!("CREATE_REPLICATION_SLOT {slot} {lifetime} LOGICAL pgoutput (SNAPSHOT 'export')");
-        let [_, position, name] = exporter.query_row(&command).await?;
+        // The waits for writers are waits for locks. Each new attempt would have to wait for newer writers.
+        exporter.query_rows("SET lock_timeout = 0").await?;
+        let rows = exporter.query_slow_rows(&command, credentials).await?;
+        let [_, position, name] = rows
+            .first()
+            .and_then(|row| row.first_chunk())
+            .ok_or_else(|| build_connection_error("a new slot has no snapshot"))?;
         let import_sql = format!(
             "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {}",
-            escape_literal(&name)
+            escape_literal(name)
         );
         let mut client = Client::connect(credentials).await?;
         client.query_rows(&import_sql).await?;
-        Ok(Self { client, position: Lsn::parse_text(&position)?, import_sql, _exporter: exporter })
+        Ok(Self { client, position: Lsn::parse_text(position)?, import_sql, _exporter: exporter })
     }
 
     /// Returns the changes that replace the rows of each item with those of its upstream table, as described in this snapshot.
@@ -78,6 +84,7 @@ impl Snapshot {
         for (item, table) in tables {
             changes.clear_table(item)?;
             let page_count = self.lock_table(table).await?;
+            self.check_unique_keys(credentials, item, table).await?;
             ranges.extend(split_table(item, table, page_count)?);
         }
         let connection_count = MAX_CONNECTION_COUNT.min(ranges.len());
@@ -90,6 +97,29 @@ impl Snapshot {
             changes.append_changes(rows)?;
         }
         Ok(changes)
+    }
+
+    /// Fails if two keys of `table` have one text in UTF-8, because `item` could then store only one of their rows.
+    async fn check_unique_keys(
+        &mut self,
+        credentials: &Credentials,
+        item: &Item,
+        table: &TableDescription,
+    ) -> SourceResult<()> {
+        if table.find_key_ambiguity_test().is_none() || item.as_table().is_some_and(|own| own.hidden_key.is_some()) {
+            return Ok(());
+        }
+        let key = Vec::from_iter(table.get_key_names().iter().map(|name| escape_identifier(name))).join(", ");
+        let (name, filter) = (format_table(table), table.row_filter.as_deref().unwrap_or("true"));
+        let sql = format!(
+            "SELECT FROM {name} WHERE ({filter}) GROUP BY convert_to(ROW({key})::text, 'UTF8') HAVING count(*) > 1 LIMIT 1"
+        );
+        if self.client.query_slow_rows(&sql, credentials).await?.is_empty() {
+            return Ok(());
+        }
+        let message =
+            format!("two keys of the upstream table {} differ in its encoding, but are equal in UTF-8", table.name);
+        Err(SourceError::new_fatal(message, VALUE_REMEDY))
     }
 
     /// Keeps DDL away from `table`, and returns the page count of its largest file. Rewrites and changes of partitions ignore
@@ -137,7 +167,7 @@ async fn read_ranges(
     loop {
         let Some(Range { sql, mut converter }) = ranges.lock().pop() else { return Ok(changes) };
         client.send_query(&sql).await?;
-        while let Some(row) = client.receiver.receive_row().await? {
+        while let Some(row) = client.receive_slow_row(&credentials).await? {
             let values =
                 row.ranges().map(|range| Ok(range.map_or(Value::Null, |range| Value::Text(&row.buffer()[range]))));
             converter.insert_row(&values.collect::<Vec<_>>().map_err(build_connection_error)?, &mut changes)?;

@@ -2,22 +2,29 @@
 //!
 //! The offset is the end of a commit record, or the position of a keepalive between transactions. The upstream sends exactly the
 //! transactions whose commit record starts at or after it.
+//!
+//! The upstream repeats the `Relation` message of a table after any DDL that concerns it. No later change is queued before a check of the
+//! catalog that has seen that transaction, and no definition from such a check is queued before the stream has passed the check.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use postgres_protocol::message::frontend::CopyData;
 use tidemark_repr::{CollectionId, SqlResult};
 use tidemark_runtime::timing::BACKGROUND_INTERVAL;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use super::client::{Client, Receiver, Sender, build_connection_error};
-use super::messages::{Lsn, Relation, StreamMessage, encode_feedback, parse_message};
+use super::client::{Client, Sender};
+use super::messages::{Lsn, Relation, StreamMessage, Transaction, encode_feedback, parse_message};
+use super::receiver::Receiver;
+use super::replay::Replay;
 use super::rows::RowConverter;
 use super::schema::Publication;
 use super::tables::Tables;
+use super::visibility::{Visibility, fetch_later_position};
 use super::{MARKER_PREFIX, PendingSnapshot};
 use crate::batch::{Batch, BatchQueue};
 use crate::changes::Changes;
@@ -26,8 +33,6 @@ use crate::supervisor::read_clock_us;
 
 /// Below any reasonable `wal_sender_timeout`.
 const FEEDBACK_INTERVAL: Duration = Duration::from_millis(250);
-/// An upstream that is decoding a large transaction of other tables answers only every 30 s by default.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// While more input is waiting, transactions are collected up to this size.
 const MAX_COLLECTED_BYTES: usize = 128 << 10;
 /// The checks of the upstream's catalog take at most one part in this many of the time.
@@ -36,10 +41,11 @@ const SCHEMA_CHECK_PAUSE_FACTOR: u32 = 50;
 /// `Break` has the tables that need a snapshot before the stream can continue.
 type Step = ControlFlow<BTreeSet<CollectionId>>;
 
-/// Confirms the stored offset, also while backpressure keeps the stream from being read.
-pub async fn send_feedback(sender: &mut Sender, queue: &BatchQueue) -> SqlResult<Infallible> {
+/// Confirms the stored offset once the [`Replay`] `is_verified`, also while backpressure keeps the stream from being read.
+pub async fn send_feedback(sender: &mut Sender, queue: &BatchQueue, is_verified: &AtomicBool) -> SqlResult<Infallible> {
     loop {
-        let position = queue.get_stored_offset().map_or(Ok(Lsn::default()), |offset| Lsn::parse_text(&offset))?;
+        let offset = queue.get_stored_offset().filter(|_| is_verified.load(Ordering::Relaxed));
+        let position = offset.map_or(Ok(Lsn::default()), |offset| Lsn::parse_text(&offset))?;
         let feedback = encode_feedback(position, read_clock_us());
         sender.send_message(|buffer| CopyData::new(&feedback[..]).map(|message| message.write(buffer))).await?;
         sleep(FEEDBACK_INTERVAL).await;
@@ -50,6 +56,8 @@ pub async fn send_feedback(sender: &mut Sender, queue: &BatchQueue) -> SqlResult
 pub struct Checkpoint<'a> {
     pub tables: Tables<'a>,
     pub offset: Lsn,
+    /// The last transaction before `offset`. An earlier release has not stored it.
+    pub last_transaction: Option<Transaction>,
 }
 
 pub struct StreamReader<'a, 'b> {
@@ -66,12 +74,20 @@ pub struct StreamReader<'a, 'b> {
     relations: BTreeMap<u32, Relation>,
     /// `None` for a table whose changes are ignored.
     converters: BTreeMap<u32, Option<RowConverter>>,
-    /// The identifier and the commit position of the open transaction.
-    transaction: Option<(u32, Lsn)>,
+    /// The table of the last `Relation` message, until the next change. The message of a partition follows that of its published root.
+    described_oid: Option<u32>,
+    replay: Replay<'b>,
+    /// The open transaction, and whether it is only replayed.
+    transaction: Option<(Transaction, bool)>,
+    last_transaction: Option<Transaction>,
     next_heartbeat_at: Instant,
     next_schema_check_at: Instant,
-    /// The end of the upstream's log before the last check of its catalog.
-    checked_position: Lsn,
+    /// What the last check of the upstream's catalog has seen at least.
+    checked: Option<Visibility>,
+    /// The later transactions with a `Relation` message.
+    unchecked_ids: Vec<u32>,
+    /// The definitions in `tables` are known to hold only from here on, so nothing is queued earlier.
+    adopted_position: Lsn,
 }
 
 impl<'a, 'b> StreamReader<'a, 'b> {
@@ -81,6 +97,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         client: &'b mut Client,
         checkpoint: &'b mut Checkpoint<'a>,
         snapshot: Option<PendingSnapshot<'a>>,
+        replay: Replay<'b>,
     ) -> Self {
         let (tables, changes, snapshot) = match snapshot {
             Some(PendingSnapshot { tables, changes, position, ids }) => (tables, changes, Some((position, ids))),
@@ -90,28 +107,28 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             queue,
             publication,
             client,
+            last_transaction: checkpoint.last_transaction,
             checkpoint,
             tables,
             changes,
             snapshot,
             relations: BTreeMap::new(),
             converters: BTreeMap::new(),
+            described_oid: None,
+            replay,
             transaction: None,
             next_heartbeat_at: Instant::now(),
             next_schema_check_at: Instant::now(),
-            checked_position: Lsn::default(),
+            checked: None,
+            unchecked_ids: Vec::new(),
+            adopted_position: Lsn::default(),
         }
     }
 
     /// Queues batches until some tables need a snapshot, and returns those. It discards what follows the checkpoint.
     pub async fn read_stream(mut self, receiver: &mut Receiver) -> SourceResult<BTreeSet<CollectionId>> {
         loop {
-            let bytes = match receiver.has_buffered_message() {
-                true => receiver.receive_copy_data().await?,
-                false => timeout(SILENCE_TIMEOUT, receiver.receive_copy_data())
-                    .await
-                    .map_err(|_| build_connection_error(format_args!("no message within {SILENCE_TIMEOUT:?}")))??,
-            };
+            let bytes = receiver.receive_copy_data().await?;
             let step = self.handle_message(parse_message(&bytes)?, receiver.has_buffered_message()).await?;
             if let ControlFlow::Break(mut stale_tables) = step {
                 stale_tables.extend(self.snapshot.into_iter().flat_map(|(_, ids)| ids));
@@ -121,13 +138,17 @@ impl<'a, 'b> StreamReader<'a, 'b> {
     }
 
     async fn handle_message(&mut self, message: StreamMessage<'_>, has_more_input: bool) -> SourceResult<Step> {
+        let is_replayed = self.transaction.is_some_and(|(_, is_replayed)| is_replayed);
         match message {
-            StreamMessage::Begin { commit_position, transaction_id } => {
-                self.transaction = Some((transaction_id, commit_position));
-                self.end_snapshot_if_reached(commit_position);
+            StreamMessage::Begin(transaction) => {
+                let is_replayed = self.replay.begin_transaction(transaction)?;
+                (self.transaction, self.described_oid) = (Some((transaction, is_replayed)), None);
+                self.end_snapshot_if_reached(transaction.commit_position);
             }
+            StreamMessage::Commit { .. } if is_replayed => self.transaction = None,
+            StreamMessage::Change { .. } | StreamMessage::Truncate { .. } if is_replayed => {}
             StreamMessage::Commit { end_position, time_us } => {
-                self.transaction = None;
+                self.last_transaction = self.transaction.take().map(|(transaction, _)| transaction);
                 // The input that is waiting may be only a keepalive, which must then queue this transaction.
                 self.next_heartbeat_at = Instant::now();
                 let is_due = !has_more_input || self.changes.get_byte_size() >= MAX_COLLECTED_BYTES;
@@ -136,13 +157,14 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             StreamMessage::Keepalive { position, time_us }
                 if self.transaction.is_none() && position >= self.checkpoint.offset =>
             {
+                self.replay.reach_position(position)?;
                 return self.reach_position(position, time_us, Instant::now() >= self.next_heartbeat_at).await;
             }
-            StreamMessage::Relation(relation) => {
-                self.converters.remove(&relation.oid);
-                self.relations.insert(relation.oid, relation);
-            }
+            StreamMessage::Relation(relation) => self.record_relation(relation),
             StreamMessage::Change { oid, is_insert, old_row, new_row } => {
+                if let step @ ControlFlow::Break(_) = self.check_partition(oid) {
+                    return Ok(step);
+                }
                 if !self.converters.contains_key(&oid)
                     && let step @ ControlFlow::Break(_) = Box::pin(self.create_converter(oid)).await?
                 {
@@ -155,16 +177,17 @@ impl<'a, 'b> StreamReader<'a, 'b> {
                 }
             }
             StreamMessage::Truncate { oids } => {
+                self.described_oid = None;
                 for oid in oids {
                     if let Some((item, _)) = self.tables.find_table(oid).filter(|_| self.is_followed(oid)) {
                         self.changes.clear_table(item)?;
-                        self.tables.record_truncation(oid, self.transaction.unwrap_or_default().0);
+                        self.tables.record_truncation(oid, self.transaction.unwrap_or_default().0.id);
                     }
                 }
             }
-            // A reader waits for this transaction, and must also see the effects of earlier DDL.
-            StreamMessage::Marker { prefix } if prefix == MARKER_PREFIX => {
-                if self.transaction.is_some_and(|(_, position)| position >= self.checked_position) {
+            // A reader waits for this position, and must also see the effects of earlier DDL.
+            StreamMessage::Marker { prefix, position } if prefix == MARKER_PREFIX && self.transaction.is_none() => {
+                if self.checked.as_ref().is_none_or(|checked| position >= checked.position) {
                     self.next_schema_check_at = Instant::now();
                 }
             }
@@ -173,10 +196,36 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         Ok(ControlFlow::Continue(()))
     }
 
+    fn record_relation(&mut self, relation: Relation) {
+        let id = self.transaction.unwrap_or_default().0.id;
+        if self.tables.find_table(relation.oid).is_some()
+            && self.unchecked_ids.last() != Some(&id)
+            && !self.checked.as_ref().is_some_and(|checked| checked.includes_transaction(id))
+        {
+            self.unchecked_ids.push(id);
+        }
+        self.described_oid = Some(relation.oid);
+        self.converters.remove(&relation.oid);
+        self.relations.insert(relation.oid, relation);
+    }
+
+    /// Requests snapshots if a change of `root` comes from a partition that was attached only between two checks of the catalog.
+    fn check_partition(&mut self, root: u32) -> Step {
+        let Some(leaf) = self.described_oid.take().filter(|leaf| *leaf != root) else {
+            return ControlFlow::Continue(());
+        };
+        let mut stale_tables = self.tables.list_tables_contradicted_by(root, leaf);
+        stale_tables.retain(|id| !self.is_in_snapshot(*id));
+        if stale_tables.is_empty() { ControlFlow::Continue(()) } else { ControlFlow::Break(stale_tables) }
+    }
+
+    fn is_in_snapshot(&self, id: CollectionId) -> bool {
+        self.snapshot.as_ref().is_some_and(|(_, ids)| ids.contains(&id))
+    }
+
     /// Returns whether the changes of the upstream table `oid` apply at the current position.
     fn is_followed(&self, oid: u32) -> bool {
-        let is_in_snapshot = |id| self.snapshot.as_ref().is_some_and(|(_, ids)| ids.contains(id));
-        self.tables.find_table(oid).is_some_and(|(item, _)| !is_in_snapshot(&item.id))
+        self.tables.find_table(oid).is_some_and(|(item, _)| !self.is_in_snapshot(item.id))
     }
 
     fn request_snapshot(&self, oid: u32) -> Step {
@@ -213,14 +262,19 @@ impl<'a, 'b> StreamReader<'a, 'b> {
 
     async fn check_schema(&mut self) -> SourceResult<Step> {
         let started_at = Instant::now();
-        let [position] = self.client.query_row("SELECT pg_current_wal_lsn()").await?;
+        let visibility =
+            Visibility::wait_for_transactions(self.client, &std::mem::take(&mut self.unchecked_ids)).await?;
         let publication = Publication::fetch_description(self.client, self.publication).await?;
         let stale_tables = self.tables.list_stale_tables(&publication)?;
         if !stale_tables.is_empty() {
             return Ok(ControlFlow::Break(stale_tables));
         }
+        let operation_count = self.tables.count_pending_operations();
         self.tables.adopt_definitions(&publication, |_| true)?;
-        self.checked_position = Lsn::parse_text(&position)?;
+        if self.tables.count_pending_operations() > operation_count {
+            self.adopted_position = fetch_later_position(self.client).await?;
+        }
+        self.checked = Some(visibility);
         let pause =
             (started_at.elapsed() * SCHEMA_CHECK_PAUSE_FACTOR).clamp(BACKGROUND_INTERVAL, 10 * BACKGROUND_INTERVAL);
         self.next_schema_check_at = Instant::now() + pause;
@@ -229,21 +283,29 @@ impl<'a, 'b> StreamReader<'a, 'b> {
 
     /// Handles a `position` between two transactions, and queues the changes so far if that `is_due`.
     async fn reach_position(&mut self, position: Lsn, upstream_time_us: i64, is_due: bool) -> SourceResult<Step> {
-        if !(self.end_snapshot_if_reached(position) || is_due) || self.snapshot.is_some() {
+        if !(self.end_snapshot_if_reached(position) || is_due)
+            || self.snapshot.is_some()
+            || position < self.adopted_position
+        {
             return Ok(ControlFlow::Continue(()));
         }
-        if Instant::now() >= self.next_schema_check_at
+        if (Instant::now() >= self.next_schema_check_at || !self.unchecked_ids.is_empty())
             && let step @ ControlFlow::Break(_) = Box::pin(self.check_schema()).await?
         {
             return Ok(step);
         }
-        let changes = std::mem::take(&mut self.changes);
-        let mut batch = Batch { changes, offset: position.to_string(), upstream_time_us, ..Batch::default() };
+        if position < self.adopted_position {
+            return Ok(ControlFlow::Continue(()));
+        }
+        let (changes, last_transaction) =
+            (std::mem::take(&mut self.changes), self.last_transaction.map(|last| last.to_string()));
+        let mut batch =
+            Batch { changes, offset: position.to_string(), upstream_time_us, last_transaction, ..Batch::default() };
         self.tables.complete_batch(&mut batch);
         if batch.state.is_some() {
             self.checkpoint.tables = self.tables.clone();
         }
-        self.checkpoint.offset = position;
+        (self.checkpoint.offset, self.checkpoint.last_transaction) = (position, self.last_transaction);
         self.queue.push_batch(batch).await?;
         self.next_heartbeat_at = Instant::now() + BACKGROUND_INTERVAL;
         Ok(ControlFlow::Continue(()))

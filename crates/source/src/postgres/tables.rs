@@ -18,7 +18,6 @@ pub struct StoredState {
     pub identity: SystemIdentity,
     /// Empty before the first snapshot.
     pub slot: String,
-    type_definitions: BTreeMap<u32, String>,
     /// The tables that have a snapshot, by [ordinal](Item::get_ordinal), which a restore keeps.
     tables: BTreeMap<u32, TableDescription>,
 }
@@ -54,26 +53,36 @@ impl<'a> Tables<'a> {
             .find_map(|item| Some((item, self.state.tables.get(&item.get_ordinal()).filter(|table| table.oid == oid)?)))
     }
 
+    /// Lists the tables whose description does not explain why a change of the partition `leaf` is sent as one of `root`.
+    pub fn list_tables_contradicted_by(&self, root: u32, leaf: u32) -> BTreeSet<CollectionId> {
+        let items = self.source.tables.iter().filter_map(|table| self.catalog.get_item(table.id));
+        let is_contradicted = |table: &TableDescription| (table.oid == root) != table.files.contains_key(&leaf);
+        items
+            .filter(|item| self.state.tables.get(&item.get_ordinal()).is_some_and(is_contradicted))
+            .map(|item| item.id)
+            .collect()
+    }
+
+    /// Returns the number of changes to the definitions that no batch has yet.
+    pub fn count_pending_operations(&self) -> usize {
+        self.pending_operations.as_ref().map_or(0, Vec::len)
+    }
+
     pub fn record_truncation(&mut self, oid: u32, transaction_id: u32) {
         self.truncations.insert(oid, transaction_id);
     }
 
     /// Lists the tables that need a snapshot to follow `publication`. Fails if one cannot follow it at all.
     pub fn list_stale_tables(&self, publication: &Publication) -> SourceResult<BTreeSet<CollectionId>> {
-        let is_changed =
-            |(oid, definition)| publication.type_definitions.get(oid).is_some_and(|current| current != definition);
-        let has_changed_type = self.state.type_definitions.iter().any(is_changed);
         let mut stale_tables = BTreeSet::new();
         for table in &self.source.tables {
             let (item, current) =
                 (self.catalog.require_item(table.id)?, publication.require_table(&table.upstream_name)?);
             current.plan_alterations(item)?;
-            let is_continued = self
-                .state
-                .tables
-                .get(&item.get_ordinal())
-                .is_some_and(|stored| stored.is_continued_by(current, self.truncations.get(&stored.oid).copied()));
-            if !is_continued || (has_changed_type && current.has_custom_types()) {
+            let is_continued = self.state.tables.get(&item.get_ordinal()).is_some_and(|stored| {
+                stored.is_continued_by(current, item, self.truncations.get(&stored.oid).copied())
+            });
+            if !is_continued {
                 stale_tables.insert(table.id);
             }
         }
@@ -100,10 +109,6 @@ impl<'a> Tables<'a> {
                 self.catalog.apply(&update.into(), 0)?;
             }
             adopted.push((self.catalog.require_item(table.id)?.clone(), current.clone()));
-        }
-        if self.state.type_definitions != publication.type_definitions {
-            self.state.type_definitions = publication.type_definitions.clone();
-            self.mark_changed();
         }
         Ok(adopted)
     }

@@ -5,7 +5,6 @@ use std::process::Stdio;
 use super::*;
 use crate::common::{format_rows, query_error, restore_backup};
 
-const LIST_SLOTS: &str = "SELECT slot_name FROM pg_replication_slots";
 const BALANCES: &str = "SELECT (SELECT count(*) FROM pgbench_history) AS transaction_count, (SELECT coalesce(sum(delta), 0) FROM pgbench_history) AS history,
     (SELECT sum(abalance) FROM pgbench_accounts) AS accounts, (SELECT sum(tbalance) FROM pgbench_tellers) AS tellers,
     (SELECT sum(bbalance) FROM pgbench_branches) AS branches";

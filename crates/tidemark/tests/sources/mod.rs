@@ -1,8 +1,14 @@
 //! Sources. The tests that need PostgreSQL are ignored by default, and `tests/clients/run` runs them.
 
 mod access;
+mod certificates;
+mod connections;
+mod encodings;
 mod faults;
+mod ownership;
+mod random_changes;
 mod read_waits;
+mod reverted_changes;
 mod rows;
 mod schema_changes;
 mod upstream;
@@ -13,6 +19,7 @@ use self::upstream::Upstream;
 use crate::common::{TestCluster, query_rows, wait_until, wait_until_rows};
 
 const CREATE_SOURCE: &str = "CREATE SOURCE tms FROM POSTGRES CONNECTION tms (PUBLICATION 'feed') FOR ALL TABLES";
+const LIST_SLOTS: &str = "SELECT slot_name FROM pg_replication_slots";
 const PUBLISH_ALL: &str = "CREATE PUBLICATION feed FOR ALL TABLES";
 const DOCKS: &str =
     "CREATE TABLE docks (id int PRIMARY KEY, load int NOT NULL); INSERT INTO docks VALUES (1, 10), (2, 20)";
@@ -79,6 +86,21 @@ impl Fixture {
 
     async fn count_table_snapshots(&self) -> f64 {
         self.cluster.get_node("frontend-0").fetch_metric("tidemark_source_table_snapshots_total{source=\"tms\"}").await
+    }
+
+    async fn count_failures(&self) -> f64 {
+        self.cluster.get_node("frontend-0").fetch_metric("tidemark_source_failures_total{source=\"tms\"}").await
+    }
+
+    /// Commits each of `statements` upstream while the source is down, so that no check of the catalog falls between them.
+    async fn commit_during_outage(&self, statements: &[&str]) {
+        let session = self.upstream.connect().await;
+        self.run_while_paused(async {
+            for statement in statements {
+                query_rows(&session, statement).await;
+            }
+        })
+        .await;
     }
 
     /// Runs `work` while the only frontend is paused and its upstream sessions are closed.

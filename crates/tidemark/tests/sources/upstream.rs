@@ -62,7 +62,11 @@ impl Upstream {
     }
 
     pub async fn connect(&self) -> Client {
-        let url = format!("host=127.0.0.1 port={} user=postgres", self.port);
+        self.connect_to_database("postgres").await
+    }
+
+    pub async fn connect_to_database(&self, database: &str) -> Client {
+        let url = format!("host=127.0.0.1 port={} user=postgres dbname={database}", self.port);
         let (client, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
         tokio::spawn(connection);
         client

@@ -1,0 +1,52 @@
+//! Proves that the upstream still has the history that the source has applied.
+//!
+//! An upstream that returns from a copy of its directory keeps its identity and its timeline, and uses the same positions for other
+//! transactions. Its slot is back at a position of the common history, though. So each stream starts at the slot's confirmed position,
+//! and the last transaction that it sends before the offset must be the last one that the source has applied.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use super::messages::{Lsn, Transaction};
+use super::slots::REFRESH_REMEDY;
+use crate::error::{SourceError, SourceResult};
+
+/// The part of one stream that precedes the offset.
+pub struct Replay<'a> {
+    offset: Lsn,
+    expected: Option<Transaction>,
+    last_seen: Option<Transaction>,
+    /// Until it is set, nothing may be confirmed, because that would erase the evidence.
+    is_verified: &'a AtomicBool,
+}
+
+impl<'a> Replay<'a> {
+    /// Starts at `confirmed`. `last_applied` is the last transaction before `offset`.
+    pub fn new(confirmed: Lsn, offset: Lsn, last_applied: Option<Transaction>, is_verified: &'a AtomicBool) -> Self {
+        let expected = last_applied.filter(|transaction| transaction.commit_position >= confirmed);
+        Self { offset, expected, last_seen: None, is_verified }
+    }
+
+    /// Returns whether `transaction` precedes the offset, so that its changes must be skipped.
+    pub fn begin_transaction(&mut self, transaction: Transaction) -> SourceResult<bool> {
+        let is_replayed = !self.reach_position(transaction.commit_position)?;
+        if is_replayed {
+            self.last_seen = Some(transaction);
+        }
+        Ok(is_replayed)
+    }
+
+    /// Returns whether the replay has ended at `position`, before which all commits have been sent. Fails if the histories differ.
+    pub fn reach_position(&mut self, position: Lsn) -> SourceResult<bool> {
+        if position < self.offset {
+            return Ok(false);
+        } else if self.last_seen != self.expected {
+            let message = format!(
+                "the upstream has other transactions before the offset {} than the source has applied, as after its return from a copy",
+                self.offset
+            );
+            return Err(SourceError::new_fatal(message, REFRESH_REMEDY));
+        }
+        self.is_verified.store(true, Ordering::Relaxed);
+        Ok(true)
+    }
+}

@@ -1,0 +1,180 @@
+//! Upstream DDL that a comparison of the catalog before and after it does not show, or shows at another position than the stream.
+
+use super::*;
+use crate::common::query_error;
+
+const SCANS: &str = "CREATE TABLE scans (id int PRIMARY KEY, weight int) PARTITION BY RANGE (id);
+    CREATE TABLE low PARTITION OF scans FOR VALUES FROM (0) TO (10); INSERT INTO scans VALUES (1, 1), (2, 2)";
+const PUBLISH_ROOTS: &str = "CREATE PUBLICATION feed FOR ALL TABLES WITH (publish_via_partition_root)";
+const HIGH_RANGE: &str = "FOR VALUES FROM (10) TO (20)";
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn writes_to_a_partition_between_its_detach_and_attach_arrive() {
+    let change = "ALTER TABLE scans DETACH PARTITION low; DELETE FROM low WHERE id = 1; UPDATE low SET weight = 9;
+        ALTER TABLE scans ATTACH PARTITION low FOR VALUES FROM (0) TO (10)";
+    for (publication, query) in
+        [(PUBLISH_ROOTS, "TABLE scans"), ("CREATE PUBLICATION feed FOR TABLE scans", "TABLE low")]
+    {
+        Fixture::start(&[SCANS, publication]).await.check_change(change, query).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_partition_that_existed_only_between_two_checks_leaves_no_rows() {
+    let fixture = Fixture::start(&[SCANS, "CREATE TABLE spare (LIKE scans INCLUDING ALL)", PUBLISH_ROOTS]).await;
+    let creation = format!("CREATE TABLE high PARTITION OF scans {HIGH_RANGE}");
+    fixture.commit_during_outage(&[&creation, "INSERT INTO scans VALUES (11, 1)", "DROP TABLE high"]).await;
+    fixture.check_change("", "TABLE scans").await;
+    // The stream sends the row as one of the root.
+    let change = format!(
+        "ALTER TABLE scans ATTACH PARTITION spare {HIGH_RANGE}; INSERT INTO scans VALUES (12, 1); ALTER TABLE scans DETACH PARTITION spare"
+    );
+    fixture.check_change(&change, "TABLE scans").await;
+    fixture.check_change("", "TABLE spare").await;
+    let snapshot_count = fixture.count_table_snapshots().await;
+    fixture.check_change("ANALYZE scans; INSERT INTO scans VALUES (3, 3)", "TABLE scans").await;
+    assert_eq!(fixture.count_table_snapshots().await, snapshot_count);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn values_have_the_current_labels_of_their_enums() {
+    let tables =
+        "CREATE TYPE state AS ENUM ('open'); CREATE TYPE step AS (state state); CREATE TABLE events (steps step[]);
+        ALTER TABLE events REPLICA IDENTITY FULL";
+    let fixture = Fixture::start(&[tables, DOCKS, PUBLISH_ALL]).await;
+    let insert = "INSERT INTO events VALUES ('{(canceled)}')";
+    fixture
+        .commit_during_outage(&[
+            "ALTER TYPE state ADD VALUE 'canceled'",
+            insert,
+            "ALTER TYPE state RENAME VALUE 'canceled' TO 'cancelled'",
+        ])
+        .await;
+    fixture.check_change("", "TABLE events").await;
+    let (rename, revert) = (
+        "ALTER TYPE state RENAME VALUE 'cancelled' TO 'canceled'",
+        "ALTER TYPE state RENAME VALUE 'canceled' TO 'cancelled'",
+    );
+    fixture.check_change(&format!("{rename}; {insert}; {revert}"), "TABLE events").await;
+    fixture.check_change("DELETE FROM events", "TABLE events").await;
+    // The table `docks` has needed only its first snapshot.
+    assert_eq!(fixture.count_table_snapshots().await, 2.0 + 2.0);
+    let addition = "CREATE TYPE size AS ENUM ('s'); ALTER TABLE docks ADD size size; UPDATE docks SET size = 's'; ALTER TYPE size RENAME VALUE 's' TO 'small'";
+    fixture.check_change(addition, "TABLE docks").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_later_change_of_a_column_does_not_hide_its_rewrite_after_a_truncate() {
+    let fixture = Fixture::start(&[DOCKS, "CREATE PUBLICATION feed FOR TABLE docks"]).await;
+    let reload = "TRUNCATE docks; INSERT INTO docks VALUES (3, 30)";
+    let rewrite = format!("{reload}; ALTER TABLE docks ALTER load TYPE int USING load * 100");
+    fixture.commit_during_outage(&[&rewrite, "ALTER TABLE docks ALTER load SET DEFAULT 1"]).await;
+    fixture.check_change("", "TABLE docks").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn columns_that_exchange_their_names_keep_their_values() {
+    let fixture = Fixture::start(&[DOCKS, PUBLISH_ALL]).await;
+    let exchange = "ALTER TABLE docks RENAME x TO z; ALTER TABLE docks RENAME y TO x; ALTER TABLE docks RENAME z TO y";
+    for change in [
+        format!("ALTER TABLE docks ADD x int, ADD y int; UPDATE docks SET x = 1, y = 2; {exchange}"),
+        format!("{exchange}; UPDATE docks SET x = 3, y = 4; {exchange}"),
+    ] {
+        fixture.check_change(&change, "SELECT to_jsonb(docks)::text FROM docks").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_table_without_a_key_follows_an_added_key_and_column() {
+    let table =
+        "CREATE TABLE bills (id int); ALTER TABLE bills REPLICA IDENTITY FULL; INSERT INTO bills VALUES (1), (2)";
+    let fixture = Fixture::start(&[table, PUBLISH_ALL]).await;
+    for change in
+        ["ALTER TABLE bills ADD PRIMARY KEY (id)", "ALTER TABLE bills ADD note text", "DELETE FROM bills WHERE id = 1"]
+    {
+        fixture.check_change(change, "TABLE bills").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn no_row_that_follows_a_changed_key_is_committed() {
+    let fixture = Fixture::start(&[DOCKS, "ALTER TABLE docks REPLICA IDENTITY FULL", PUBLISH_ALL]).await;
+    // After this read, the next periodic check is a second away.
+    fixture.check_change("", "TABLE docks").await;
+    fixture.upstream.query_rows("ALTER TABLE docks DROP CONSTRAINT docks_pkey, ADD PRIMARY KEY (id, load); INSERT INTO docks VALUES (1, 11)").await;
+    fixture.wait_for_error("stopped", &["primary key"]).await;
+    assert_eq!(query_rows(&fixture.cluster.connect(0).await, "TABLE docks ORDER BY id").await, ["1|10", "2|20"]);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn an_added_column_does_not_precede_its_transaction() {
+    let fixture = Fixture::start(&[DOCKS, "CREATE TABLE backlog (id int PRIMARY KEY)", PUBLISH_ALL]).await;
+    let migration = "ALTER TABLE docks ADD is_open bool DEFAULT false; UPDATE docks SET is_open = true;
+        INSERT INTO backlog SELECT generate_series(20001, 100000)";
+    let reader = fixture.cluster.connect(0).await;
+    fixture.commit_during_outage(&["INSERT INTO backlog SELECT generate_series(1, 20000)", migration]).await;
+    let started_at = std::time::Instant::now();
+    let messages = loop {
+        match reader.simple_query("SELECT is_open FROM docks").await {
+            Ok(messages) => break messages,
+            Err(error) => assert!(
+                error.code().unwrap().code() == "42703" && started_at.elapsed() < crate::common::TIMEOUT,
+                "{error:?}"
+            ),
+        }
+    };
+    assert_eq!(crate::common::format_rows(&messages), ["t", "t"]);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn an_unlogged_partition_is_refused_or_stops_the_source() {
+    let fixture = Fixture::start(&[SCANS, PUBLISH_ROOTS]).await;
+    fixture
+        .upstream
+        .query_rows(&format!(
+            "CREATE UNLOGGED TABLE high PARTITION OF scans {HIGH_RANGE}; INSERT INTO scans VALUES (11, 1)"
+        ))
+        .await;
+    fixture.wait_for_error("stopped", &["\"high\"", "SET LOGGED"]).await;
+    let creation = "CREATE SOURCE other FROM POSTGRES CONNECTION tms (PUBLICATION 'feed') FOR TABLES (scans AS copy)";
+    assert!(query_error(&fixture.client, creation).await.1.contains("unlogged"));
+    fixture.upstream.query_rows("ALTER TABLE high SET LOGGED").await;
+    query_rows(&fixture.client, "ALTER SOURCE tms RESUME").await;
+    fixture.check_change("", "TABLE scans").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_partition_whose_detach_is_pending_has_left_its_root() {
+    let fixture =
+        Fixture::start(&[SCANS, "CREATE PUBLICATION feed FOR TABLE scans WITH (publish_via_partition_root)"]).await;
+    let (reader, owner) = (fixture.upstream.connect().await, fixture.upstream.connect().await);
+    query_rows(&reader, "BEGIN; TABLE scans").await;
+    let cancel_detach = async {
+        let sql = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'virtualxid' AND query LIKE 'ALTER TABLE%'";
+        wait_until_rows(&fixture.upstream.connect().await, sql, &["t"]).await;
+    };
+    tokio::join!(query_error(&owner, "ALTER TABLE scans DETACH PARTITION low CONCURRENTLY"), cancel_detach);
+    query_rows(&reader, "COMMIT").await;
+    fixture.check_change("", "TABLE scans").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_view_that_cannot_follow_a_wider_column_stops_the_source_with_its_remedy() {
+    let fixture = Fixture::start(&[DOCKS, PUBLISH_ALL]).await;
+    query_rows(&fixture.client, "CREATE VIEW arrivals AS SELECT date '2024-01-01' + load AS day FROM docks").await;
+    fixture.upstream.query_rows("ALTER TABLE docks ALTER load TYPE bigint").await;
+    fixture.wait_for_error("stopped", &["view", "RESUME"]).await;
+    query_rows(&fixture.client, "DROP VIEW arrivals; ALTER SOURCE tms RESUME").await;
+    fixture.check_change("UPDATE docks SET load = 5000000000", "TABLE docks").await;
+}
