@@ -49,3 +49,11 @@ No rule can tell a worker that will return from one that will not, so the operat
 from `retiring`, if it is down and the successors are the confirmed, recoverable voters. A flag on the node would have needed a stored field, and a rule in each comparison.
 
 Tests: `a_drain_discards_the_history_of_a_dead_sole_replica_only_on_request` and `discarding_history_does_not_discard_the_only_replica_of_a_log` (history).
+
+## Two drained, dead workers
+
+A later test of the operator's tools showed the cost above with a plain `drain`: both workers returned intact, and the times that only they had were gone.
+Since `--discard-history` exists, drained members no longer count as one. A copy without a gap is still complete however many are down, and that check now starts at the
+`ALTER` that began the retention. Otherwise the drain waits until a worker returns or the operator discards its history.
+
+Test: `a_drain_of_two_dead_workers_keeps_the_times_that_only_they_have` (fencing). It fails on 86331099.

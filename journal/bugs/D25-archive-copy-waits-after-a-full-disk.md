@@ -18,3 +18,6 @@ and copies as soon as there is some. The copy of held changes does the same.
 
 **Test.** `the_wait_after_a_failed_copy_ends_early_only_when_a_full_disk_gets_space` (dataplane).
 With only this change on f6c05a3, seed 153 wipes the same disks, at slightly other times, and passes.
+
+**Still open.** Replacing the last disk with an archive while the other workers fail `/readyz` destroys that history. No server can prevent it, because the copy is erased from outside.
+A later test showed that nothing reported the loss. Now `backup` [does](D751-backup-does-not-report-gaps.md), and `gap_count` includes lost times before an archive's first snapshot.

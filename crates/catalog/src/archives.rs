@@ -103,16 +103,10 @@ impl Metadata {
         self.find_archive(partition) == Some(partition) && self.list_archivers(partition).any(|other| other == node)
     }
 
-    /// Returns whether `down_nodes` may include a majority that keeps a time of `partition`.
+    /// Returns whether `down_nodes` may include a majority that keeps a time of `partition`. Former replicas count until
+    /// `drain --discard-history` removes them.
     pub fn is_history_majority(&self, partition: PartitionId, down_nodes: &[NodeId]) -> bool {
-        let replicas = self.get_archive_replicas(partition);
-        let (down_replicas, down_retiring): (Vec<NodeId>, Vec<NodeId>) =
-            down_nodes.iter().partition(|node| replicas.contains(node));
-        // Drained members that are down count as one. Otherwise no command could end the wait for several of them.
-        let is_undrained = |node: &&NodeId| self.get_node(**node).is_some_and(|node| !node.is_draining);
-        let undrained_count = down_retiring.iter().filter(is_undrained).count();
-        let retiring_count = undrained_count + usize::from(undrained_count < down_retiring.len());
-        down_replicas.len() + retiring_count > replicas.len() / 2
+        down_nodes.len() > self.get_archive_replicas(partition).len() / 2
     }
 
     /// Lists the replicas that compute the changes of `archive`.

@@ -517,8 +517,14 @@ impl Leader {
 /// Returns false while all frontends or all ingest workers are down, so that nothing is written.
 fn is_serving(metadata: &Metadata) -> bool {
     [Role::Frontend, Role::Ingest].into_iter().all(|role| {
-        let mut nodes = metadata.list_nodes(role).peekable();
-        nodes.peek().is_none() || nodes.any(|node| node.status == tidemark_catalog::metadata::NodeStatus::Up)
+        let is_up = |node: &tidemark_catalog::metadata::NodeDescriptor| {
+            node.status == tidemark_catalog::metadata::NodeStatus::Up
+        };
+        // A draining frontend accepts no client, and can be a backup.
+        let accepts_clients =
+            |node: &tidemark_catalog::metadata::NodeDescriptor| role != Role::Frontend || !node.is_draining;
+        metadata.list_nodes(role).all(is_up)
+            || metadata.list_nodes(role).any(|node| is_up(node) && accepts_clients(node))
     })
 }
 

@@ -144,7 +144,7 @@ pub struct ArchiveStatus {
     pub since: Timestamp,
     /// The time after the last readable one, or 0 if there is none.
     pub upper: Timestamp,
-    /// The number of intervals between `since` and `upper` that have neither rows nor a stored error.
+    /// The number of retained intervals below `upper` that have neither rows nor a stored error.
     pub gap_count: u64,
     /// The size of the files.
     pub byte_count: u64,

@@ -8,6 +8,7 @@ mod log_balance;
 mod log_membership;
 mod reconciler;
 mod requests;
+mod running_time;
 mod versions;
 mod witnesses;
 mod worker_memory;

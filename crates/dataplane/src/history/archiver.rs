@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::completeness::{Completeness, Peers};
+use super::copier::list_gaps;
 use super::{ArchiveCopier, FilePurpose, HISTORY_FILE_BYTES, HistoryDirectory};
 use crate::host::HostState;
 
@@ -38,13 +39,18 @@ pub(super) fn build_status(host: &HostState, archive: PartitionId, is_complete: 
     let upper = intervals.last().map_or(0, |interval| interval.end);
     // The files of an expired interval stay until the gap after it has expired too.
     intervals.retain(|interval| interval.end == upper || Some(interval.end) > required_since);
+    let (since, catalog) =
+        (intervals.first().map_or(0, |interval| interval.start), &host.cluster.get_metadata().catalog);
+    let gaps = list_gaps(&files, catalog, archive.collection, required_since.unwrap_or(Timestamp::MAX));
+    let has_lost_start = gaps.first().is_some_and(|gap| gap.start < since);
     ArchiveStatus {
-        since: intervals.first().map_or(0, |interval| interval.start),
+        since,
         upper,
         gap_count: intervals
             .windows(2)
             .filter(|pair| !files.has_errors_throughout(&(pair[0].end..pair[1].start)))
-            .count() as u64,
+            .count() as u64
+            + u64::from(has_lost_start),
         byte_count: files.count_bytes(),
         is_full,
         is_complete,
@@ -102,7 +108,11 @@ pub(super) async fn follow_archive(
         let is_urgent = interval.get_delay() == COPY_INTERVAL.get_delay()
             && !archiver.completeness.is_complete(&archiver.host, archive);
         let delay = if is_urgent { BACKGROUND_INTERVAL } else { interval.get_delay() };
-        wait_for_next_copy(&archiver.host.history, delay, missing_bytes).await;
+        tokio::select! {
+            biased;
+            () = archiver.completeness.wait_for_absence() => {}
+            () = wait_for_next_copy(&archiver.host.history, delay, missing_bytes) => {}
+        }
     }
 }
 
@@ -198,7 +208,14 @@ impl Archiver {
         // A copy without a gap lacks no time of the peers that are down, however many they are.
         self.outage.take_if(|(down_nodes, _)| down_nodes != peers.get_down_nodes());
         let (_, outage_upper) = *self.outage.get_or_insert_with(|| (peers.get_down_nodes().to_vec(), upper));
-        let has_no_gap = own_intervals.iter().any(|own| own.start <= times.start && outage_upper <= own.end);
+        let metadata = host.cluster.get_metadata();
+        let retention_start = metadata.catalog.get_item(archive.collection).map_or(0, |item| item.retention_start);
+        let has_no_gap =
+            own_intervals.iter().any(|own| own.start <= times.start.max(retention_start) && outage_upper <= own.end);
+        // A peer that is down may have been in a majority with a worker that has lost its disk since.
+        let lacks_retained_times = self.copier.get_upper() < outage_upper || !self.copier.list_gaps().is_empty();
+        let is_conclusive = is_conclusive
+            && (peers.get_down_nodes().is_empty() || !lacks_retained_times || peers.are_intact(host, archive).await);
         let is_conclusive = is_conclusive || (has_no_gap && replies.len() == peers.count_up_nodes());
         // After a longer copy, the other copies are ahead by more than the holds cover.
         let is_recent = started_at.elapsed() < COMPARISON_INTERVAL;

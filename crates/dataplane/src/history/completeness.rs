@@ -1,12 +1,16 @@
 //! Whether a worker has all history of a partition that the other replicas of its log have.
 //!
-//! A comparison establishes it. It ends when a file is lost, or when a peer returns that no comparison has reached.
+//! A comparison establishes it. It ends when a file is lost, when a peer returns that no comparison has reached, or when
+//! the worker itself has been absent.
+
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tidemark_client::HistorySource;
 use tidemark_protocol::replica::Refusal;
-use tidemark_repr::{NodeId, PartitionId};
+use tidemark_repr::{NodeId, PartitionId, Timestamp};
 use tidemark_runtime::timing::LONG_CALL_TIMEOUT;
+use tokio::sync::Notify;
 
 use crate::host::HostState;
 
@@ -22,6 +26,8 @@ pub(super) struct Peers {
     closed_nodes: Vec<NodeId>,
     /// The number of local files of the partition that were found damaged.
     lost_file_count: u64,
+    /// The published timestamp.
+    listed_at: Timestamp,
 }
 
 impl Peers {
@@ -41,6 +47,7 @@ impl Peers {
             is_majority_down: metadata.is_history_majority(partition, &down_nodes),
             down_nodes,
             lost_file_count: host.history.get_files(partition).lost_file_count,
+            listed_at: host.cluster.get_published_timestamp(),
         }
     }
 
@@ -50,6 +57,15 @@ impl Peers {
 
     pub fn count_up_nodes(&self) -> usize {
         self.up_sources.len()
+    }
+
+    /// Returns whether every majority of the copies of `archive` includes one that is up and is known to have lost no file.
+    /// A worker cannot tell an empty or old disk from a restart until it has compared its files with all copies.
+    pub async fn are_intact(&self, host: &HostState, archive: PartitionId) -> bool {
+        let (replies, _) = self.call_all(|source| host.history_client.fetch_compared_upper(source)).await;
+        let uppers =
+            replies.into_iter().map(|(_, upper)| upper).chain([host.history.get_files(archive).compared_upper]);
+        uppers.flatten().count() >= host.cluster.get_metadata().get_archive_replicas(archive).len().div_ceil(2)
     }
 
     /// Returns the replies of the peers that are up, and whether they stand for all copies.
@@ -68,19 +84,25 @@ impl Peers {
     }
 }
 
-/// The peers of the last comparison that found nothing missing. Its `down_nodes` were down in all such comparisons.
 #[derive(Default)]
-pub(super) struct Completeness(Mutex<Option<Peers>>);
+pub(super) struct Completeness {
+    /// The peers of the last comparison that found nothing missing. Its `down_nodes` were down in all such comparisons.
+    comparison: Mutex<Option<Peers>>,
+    /// The published timestamp at the end of the worker's last absence.
+    returned_at: AtomicU64,
+    has_returned: Notify,
+}
 
 impl Completeness {
     pub fn is_complete(&self, host: &HostState, partition: PartitionId) -> bool {
         let lost_file_count = host.history.get_files(partition).lost_file_count;
-        let mut comparison = self.0.lock();
+        let mut comparison = self.comparison.lock();
         comparison.take_if(|peers| {
             let has_reopened = |node: &NodeId| {
                 !host.history_client.is_replica_closed(*node, host.cluster.get_metadata().get_archive_log(partition))
             };
             peers.lost_file_count != lost_file_count
+                || peers.listed_at < self.returned_at.load(Ordering::Relaxed)
                 || peers.down_nodes.iter().any(|node| !host.history_client.is_node_down(*node))
                 || peers.closed_nodes.iter().any(has_reopened)
         });
@@ -88,7 +110,7 @@ impl Completeness {
     }
 
     pub fn record_comparison(&self, mut peers: Peers) {
-        let mut comparison = self.0.lock();
+        let mut comparison = self.comparison.lock();
         if let Some(previous) = comparison.as_ref().filter(|other| other.lost_file_count == peers.lost_file_count) {
             let was_unavailable =
                 |node: &NodeId| previous.down_nodes.contains(node) || previous.closed_nodes.contains(node);
@@ -101,10 +123,22 @@ impl Completeness {
     /// Records that no peer can have a time that is missing now.
     pub fn record_full_coverage(&self, host: &HostState, partition: PartitionId) {
         let lost_file_count = host.history.get_files(partition).lost_file_count;
-        *self.0.lock() = Some(Peers { lost_file_count, ..Peers::default() });
+        let listed_at = host.cluster.get_published_timestamp();
+        *self.comparison.lock() = Some(Peers { lost_file_count, listed_at, ..Peers::default() });
+    }
+
+    /// Invalidates the comparisons that have started before `timestamp`, also the running one.
+    pub fn record_absence(&self, timestamp: Timestamp) {
+        self.returned_at.store(timestamp, Ordering::Relaxed);
+        self.has_returned.notify_one();
+    }
+
+    /// Returns once after each [`Self::record_absence`].
+    pub async fn wait_for_absence(&self) {
+        self.has_returned.notified().await;
     }
 
     pub fn clear(&self) {
-        *self.0.lock() = None;
+        *self.comparison.lock() = None;
     }
 }

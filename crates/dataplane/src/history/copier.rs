@@ -7,13 +7,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Context;
+use tidemark_catalog::Catalog;
 use tidemark_client::{HistoryClient, HistorySource};
-use tidemark_protocol::history::{Extent, HistorySpan};
+use tidemark_protocol::history::{ErrorInterval, Extent, HistorySpan};
 use tidemark_protocol::replica::Refusal;
-use tidemark_repr::{Diff, NodeId, PartitionId, Timestamp, UpdateBatch, work};
+use tidemark_repr::{CollectionId, Diff, NodeId, PartitionId, Timestamp, UpdateBatch, work};
 use tidemark_runtime::pool::{self, Priority};
 
 use super::directory::PartReader;
+use super::file_set::FileSet;
 use super::gap_proof::find_earlier_span;
 use super::{FilePurpose, HistoryDirectory, HistoryFile};
 
@@ -81,17 +83,8 @@ impl ArchiveCopier {
 
     /// Lists the retained times below the upper at which the directory has neither rows nor an error.
     pub fn list_gaps(&self) -> Vec<Range<Timestamp>> {
-        let (files, catalog) =
-            (self.directory.get_files(self.archive), self.client.get_cluster().get_metadata().catalog.clone());
-        let (mut gaps, since) = (Vec::new(), self.get_required_since());
-        // A restore brings history from before the creation of its relation, but with no known start.
-        let mut lower = catalog.get_item(self.archive.collection).map_or(0, |item| item.created_at).max(since);
-        for interval in files.list_intervals() {
-            gaps.extend(catalog.list_retained_parts(self.archive.collection, lower..interval.start));
-            lower = since.max(interval.end);
-        }
-        gaps.retain(|gap| !files.has_errors_throughout(gap));
-        gaps
+        let catalog = &self.client.get_cluster().get_metadata().catalog;
+        list_gaps(&self.directory.get_files(self.archive), catalog, self.archive.collection, self.get_required_since())
     }
 
     /// Copies what other nodes have of `times`. Returns false if another copy of the archive may have more of them.
@@ -272,6 +265,26 @@ impl ArchiveCopier {
     }
 }
 
+/// Lists the retained times of `collection` from `since` to the upper of `files` that have neither rows nor an error.
+pub(super) fn list_gaps(
+    files: &FileSet,
+    catalog: &Catalog,
+    collection: CollectionId,
+    since: Timestamp,
+) -> Vec<Range<Timestamp>> {
+    let mut gaps = Vec::new();
+    // A restore brings history from before the creation of its relation, but with no known start.
+    let mut lower = catalog.get_item(collection).map_or(0, |item| item.created_at).max(since);
+    for interval in files.list_intervals() {
+        if lower < interval.start {
+            gaps.extend(catalog.list_retained_parts(collection, lower..interval.start));
+        }
+        lower = since.max(interval.end);
+    }
+    gaps.retain(|gap| !files.has_errors_throughout(gap));
+    gaps
+}
+
 /// Returns the sum of each update's hash times its diff, which depends neither on their order nor on consolidation.
 pub fn compute_batch_checksum(batch: &UpdateBatch) -> u64 {
     fn hash_update(value: impl Hash, diff: Diff) -> u64 {
@@ -300,4 +313,21 @@ pub async fn upload_file(client: &HistoryClient, target: HistorySource, file: Ar
     }
     client.write_file(target, cursor, Vec::new(), Some(extent)).await?;
     Ok(())
+}
+
+/// Returns whether the archive `target` can read every time that `files` make readable.
+pub async fn has_uploaded_files(client: &HistoryClient, target: HistorySource, files: &[Arc<HistoryFile>]) -> bool {
+    let mut expected = FileSet::default();
+    files.iter().for_each(|file| drop(expected.insert_file(file.clone())));
+    for Extent { lower, upper, .. } in files.iter().map(|file| file.extent).filter(|extent| extent.is_error) {
+        let errors = client.fetch_error_intervals(target, lower..upper).await.unwrap_or_default();
+        let extend = |end, error: &ErrorInterval| (error.times.start <= end).then_some(error.times.end);
+        if errors.iter().try_fold(lower, extend) < Some(upper) {
+            return false;
+        }
+    }
+    let Ok(intervals) = client.fetch_intervals(target).await else { return false };
+    let is_readable =
+        |times: &Range<Timestamp>| intervals.iter().any(|outer| outer.start <= times.start && times.end <= outer.end);
+    expected.list_intervals().iter().all(is_readable)
 }

@@ -78,8 +78,11 @@ pub(super) async fn copy_held_changes(
         }
         drop(slot);
         match result {
-            Ok(true) => return completeness.record_comparison(peers),
-            Ok(false) => interval = COPY_INTERVAL,
+            // A peer that is down may be the last one with those changes, if the others have lost their disks or lagged.
+            Ok(true) if peers.get_down_nodes().is_empty() || !lacks_unarchived_changes(&host, &replica) => {
+                return completeness.record_comparison(peers);
+            }
+            Ok(_) => interval = COPY_INTERVAL,
             Err(error) => {
                 record_copy_error(replica.id, &error, &mut interval);
                 // A full disk revokes the holds that retained history does not depend on.

@@ -38,7 +38,7 @@ mod unmarked_restores;
 use tidemark_repr::work;
 use tidemark_runtime::pool::{self, Priority};
 
-pub use copier::{ArchiveCopier, compute_batch_checksum, compute_checksum, upload_file};
+pub use copier::{ArchiveCopier, compute_batch_checksum, compute_checksum, has_uploaded_files, upload_file};
 pub use directory::HistoryDirectory;
 pub(crate) use directory::{FileRetention, count_batch_bytes};
 pub use file::HistoryFile;

@@ -21,6 +21,9 @@ use crate::host::{HostState, Replica};
 
 /// The partitions that a worker copies at the same time, which bounds their load on the disk of the logs.
 const MAX_CONCURRENT_COPIES: usize = 4;
+/// If the published timestamp advances by more than this at once, the worker may have been paused or cut off while the
+/// other copies advanced.
+const ABSENCE_MS: u64 = 2000;
 
 #[derive(Default)]
 struct RunningCopy {
@@ -49,6 +52,8 @@ pub(crate) async fn maintain_archives(host: Arc<HostState>, control: ControlClie
         complete_logs: BTreeSet::new(),
     };
     let (mut reported, mut was_history_full) = (BTreeMap::new(), false);
+    let (mut published, mut reported_logs) = (host.cluster.published.clone(), BTreeSet::new());
+    let mut seen_timestamp = host.cluster.get_published_timestamp();
     loop {
         let (metadata, node) = (host.cluster.get_metadata(), host.cluster.node_id);
         let logs = metadata.logs.iter().filter(|(_, log)| log.replicas.contains(&node) || log.retiring.contains(&node));
@@ -64,8 +69,9 @@ pub(crate) async fn maintain_archives(host: Arc<HostState>, control: ControlClie
             control.send_report(Report::Archives { statuses, is_history_full });
         }
         let complete_logs = &logs - &incomplete_logs;
-        if complete_logs != supervisor.complete_logs {
-            supervisor.complete_logs.clone_from(&complete_logs);
+        supervisor.complete_logs.clone_from(&complete_logs);
+        if complete_logs != reported_logs {
+            reported_logs.clone_from(&complete_logs);
             host.complete_logs.lock().clone_from(&complete_logs);
             control.send_report(Report::CompleteHistories(complete_logs.into_iter().collect()));
         }
@@ -73,7 +79,16 @@ pub(crate) async fn maintain_archives(host: Arc<HostState>, control: ControlClie
         let deadline = Instant::now() + if is_awaited { MAINTENANCE_INTERVAL } else { BACKGROUND_INTERVAL };
         // The leaders of this worker's logs accept retained changes until they learn that it is full.
         while Instant::now() < deadline && host.is_history_full() == is_history_full {
-            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+            let absence = published.wait_for(|published| published.timestamp > seen_timestamp + ABSENCE_MS);
+            if matches!(tokio::time::timeout(MAINTENANCE_INTERVAL, absence).await, Ok(Err(_))) {
+                tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+            }
+            let timestamp = host.cluster.get_published_timestamp();
+            if timestamp > std::mem::replace(&mut seen_timestamp, timestamp) + ABSENCE_MS {
+                supervisor.archives.values().for_each(|copy| copy.completeness.record_absence(timestamp));
+                supervisor.complete_logs.clear();
+                break;
+            }
         }
     }
 }

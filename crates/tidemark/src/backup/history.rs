@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::Catalog;
 use tidemark_client::{HistoryClient, HistorySource};
-use tidemark_dataplane::{ArchiveCopier, HistoryDirectory, HistoryFile, upload_file};
+use tidemark_dataplane::{ArchiveCopier, HistoryDirectory, HistoryFile, has_uploaded_files, upload_file};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{PartitionId, SqlError, SqlState, Timestamp};
 use tidemark_timeline::Backoff;
@@ -139,6 +139,14 @@ pub(super) fn find_first_timestamps(files: &[Arc<HistoryFile>]) -> BTreeMap<Part
         *first = timestamp.min(*first);
     }
     first_timestamps
+}
+
+/// Returns whether a majority of the copies of `archive` can read the times of `files`.
+pub(super) async fn is_restored(client: &HistoryClient, archive: PartitionId, files: &[Arc<HistoryFile>]) -> bool {
+    let replicas = client.get_cluster().get_metadata().get_archive_replicas(archive).to_vec();
+    let checks = replicas.iter().map(|node| has_uploaded_files(client, HistorySource::new(*node, archive), files));
+    let copy_count = futures::future::join_all(checks).await.into_iter().filter(|has_files| *has_files).count();
+    copy_count > replicas.len() / 2 && client.get_cluster().get_metadata().get_archive_replicas(archive) == replicas
 }
 
 /// Adds `file` to every copy of `archive` whose worker accepts it, and to a majority. The others copy it from those.

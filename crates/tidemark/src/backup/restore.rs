@@ -3,7 +3,7 @@
 //! The timeline is advanced past the backup before anything is created, so every timestamp at which a
 //! restored object can be read is greater than the backup's, whatever the clocks say.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +28,8 @@ const CONCURRENT_PARTITION_COUNT: usize = 8;
 const CONCURRENT_COMMIT_COUNT: usize = 4;
 /// Upserts are idempotent, so a commit with an unknown outcome is repeated.
 const MAX_COMMIT_ATTEMPTS: usize = 3;
+/// The history is uploaded again only after a change or a failure of its workers.
+const MAX_HISTORY_ROUNDS: usize = 10;
 /// A worker's memory includes the recent changes of the load until they expire. The attempts take about two minutes in all.
 const MEMORY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(120));
 /// A catalog change ends once its items have this size, which keeps it far below the limit of one change.
@@ -140,18 +142,37 @@ impl Restorer<'_> {
         Ok(())
     }
 
+    /// Workers copy changes from each other only after their snapshot, so a log that moves meanwhile can lose uploaded
+    /// files. Each round uploads the archives that are incomplete after the previous one.
     async fn load_history(&self) -> anyhow::Result<()> {
-        let client = HistoryClient::new(ClusterView::new(self.network, self.control));
+        let client = &HistoryClient::new(ClusterView::new(self.network, self.control));
         let target = self.control.get_metadata().catalog.clone();
-        let loads = history::list_files(self.manifest, self.directory)?.into_iter().map(async |file| {
+        let mut archives = BTreeMap::new();
+        for file in history::list_files(self.manifest, self.directory)? {
             let name = &self.source.get_item(file.partition.collection).context("a history file has no relation")?.name;
             let restored = target.find_item(&name.schema, &name.item).context("a relation was not created")?;
             let archive = PartitionId { collection: restored.id, ..file.partition };
-            history::restore_file(&client, archive, file)
-                .await
-                .with_context(|| format!("cannot load the history of {name}"))
-        });
-        stream::iter(loads).buffer_unordered(CONCURRENT_PARTITION_COUNT).try_collect().await
+            archives.entry(archive).or_insert((name, Vec::new())).1.push(file);
+        }
+        let mut incomplete = Vec::from_iter(&archives);
+        for _ in 0..MAX_HISTORY_ROUNDS {
+            let files = incomplete
+                .iter()
+                .flat_map(|&(archive, (name, files))| files.iter().map(move |file| (*archive, name, file.clone())));
+            let loads = files.map(async |(archive, name, file)| {
+                let result = history::restore_file(client, archive, file).await;
+                result.with_context(|| format!("cannot load the history of {name}"))
+            });
+            stream::iter(loads).buffer_unordered(CONCURRENT_PARTITION_COUNT).try_collect::<()>().await?;
+            incomplete.clear();
+            for entry @ (archive, (_, files)) in &archives {
+                incomplete.extend((!history::is_restored(client, *archive, files).await).then_some(entry));
+            }
+            if incomplete.is_empty() {
+                return Ok(());
+            }
+        }
+        anyhow::bail!("the ingest workers have lost uploaded history in each of {MAX_HISTORY_ROUNDS} rounds")
     }
 
     async fn load_tables(&self) -> anyhow::Result<()> {

@@ -9,6 +9,7 @@ mod duplicates;
 #[cfg(target_os = "linux")]
 mod durable_evidence;
 mod foreign_directories;
+mod last_history_copies;
 mod old_directories;
 mod outage_time;
 mod power_loss;

@@ -11,22 +11,37 @@ fn run_successful_tool(cluster: &TestCluster, arguments: &[&str]) -> Output {
     output
 }
 
-/// Starts a restore, and kills it once it has created the table `notes`. A file of rows is a pipe meanwhile, which serves
-/// the verification and then blocks the load.
-async fn interrupt_restore(target: &TestCluster, client: &Client, backup_path: &str) {
+fn find_backup_file(backup_path: &str, is_match: impl Fn(&str) -> bool) -> PathBuf {
     let mut paths = std::fs::read_dir(backup_path).unwrap().map(|entry| entry.unwrap().path());
-    let path = paths.find(|path| path.extension().unwrap() == "rows").unwrap();
-    let rows = std::fs::read(&path).unwrap();
-    std::fs::remove_file(&path).unwrap();
-    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    paths.find(|path| is_match(path.file_name().unwrap().to_str().unwrap())).unwrap()
+}
+
+/// A restore that has created the table `notes`. A file of its rows is a pipe, which has served the verification and now
+/// blocks the load.
+struct BlockedRestore {
+    process: tokio::process::Child,
+    pipe_path: PathBuf,
+    rows: Vec<u8>,
+}
+
+async fn start_blocked_restore(target: &TestCluster, client: &Client, backup_path: &str) -> BlockedRestore {
+    let pipe_path = find_backup_file(backup_path, |name| name.ends_with(".rows"));
+    let rows = std::fs::read(&pipe_path).unwrap();
+    std::fs::remove_file(&pipe_path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&pipe_path).status().unwrap().success());
     let mut command = tokio::process::Command::new(crate::common::get_binary_path());
     command.args(["restore", backup_path, "--data-dir"]).arg(target.get_directory());
-    let mut restore = command.kill_on_drop(true).spawn().unwrap();
-    std::fs::write(&path, &rows).unwrap();
+    let process = command.kill_on_drop(true).spawn().unwrap();
+    std::fs::write(&pipe_path, &rows).unwrap();
     wait_until_true(client, "SELECT count(*) = 1 FROM pg_class WHERE relname = 'notes'").await;
-    restore.kill().await.unwrap();
-    std::fs::remove_file(&path).unwrap();
-    std::fs::write(&path, &rows).unwrap();
+    BlockedRestore { process, pipe_path, rows }
+}
+
+async fn interrupt_restore(target: &TestCluster, client: &Client, backup_path: &str) {
+    let mut restore = start_blocked_restore(target, client, backup_path).await;
+    restore.process.kill().await.unwrap();
+    std::fs::remove_file(&restore.pipe_path).unwrap();
+    std::fs::write(&restore.pipe_path, &restore.rows).unwrap();
     assert_eq!(query_error(client, "TABLE notes").await.0, "55000");
 }
 
@@ -142,6 +157,7 @@ async fn a_backup_reports_the_times_that_its_deployment_has_lost() {
     wait_until_archived(&client, "total", timestamp, 1).await;
     reads.record_results(&client).await;
     assert_eq!(query_error(&client, &format!("SELECT * FROM total AS OF {lost_timestamp}")).await.0, "72000");
+    wait_until_true(&client, "SELECT gap_count = 1 FROM tidemark.archives").await;
 
     let [path, allowed_path] =
         ["failed", "allowed"].map(|name| cluster.get_directory().join(name).display().to_string());
@@ -174,4 +190,38 @@ async fn times_that_expired_under_a_shorter_retention_are_not_lost() {
     let path = cluster.get_directory().join("backup").display().to_string();
     wait_for_running_time(&client, 500).await;
     assert!(run_successful_tool(&cluster, &["backup", &path]).stderr.is_empty());
+}
+
+#[tokio::test]
+async fn a_restore_uploads_again_what_its_workers_have_lost_meanwhile() {
+    let (source, client) = start_cluster(1, &[]).await;
+    let table = "CREATE TABLE notes (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 1";
+    query_rows(&client, &format!("{table} WITH (RETAIN HISTORY FOR '1h')")).await;
+    query_rows(&client, "INSERT INTO notes VALUES (1)").await;
+    let mut reads = RecordedReads::new(&["SELECT * FROM notes"]);
+    reads.record_results(&client).await;
+    query_rows(&client, "DELETE FROM notes").await;
+    let backup_path = source.get_directory().join("backup").display().to_string();
+    run_successful_tool(&source, &["backup", &backup_path]);
+
+    let (target, client) = start_cluster(1, &["--restart-delay=100ms"]).await;
+    let mut restore = start_blocked_restore(&target, &client, &backup_path).await;
+    // The upload of the snapshot is retried while its file is empty.
+    let get_lower = |name: &str| name.split('-').nth(2).map(str::to_owned);
+    let snapshot_path = find_backup_file(&backup_path, |name| get_lower(name).is_some_and(|lower| lower == "0"));
+    let changes_path = find_backup_file(&backup_path, |name| get_lower(name).is_some_and(|lower| lower != "0"));
+    let snapshot = std::fs::read(&snapshot_path).unwrap();
+    std::fs::write(&snapshot_path, []).unwrap();
+    std::fs::write(&restore.pipe_path, &restore.rows).unwrap();
+    let get_file_lower = |path: &PathBuf| get_lower(path.file_name().unwrap().to_str().unwrap());
+    wait_until(async || {
+        let files = list_history_files(&target, "ingest-0");
+        let is_uploaded = files.iter().any(|path| get_file_lower(path) == get_file_lower(&changes_path));
+        is_uploaded.then_some(()).ok_or(format!("the worker has {files:?}"))
+    })
+    .await;
+    backups::restart_without_directories(&target, "ingest-0", &["history"]).await;
+    std::fs::write(&snapshot_path, snapshot).unwrap();
+    assert!(restore.process.wait().await.unwrap().success());
+    reads.assert_retained(&client).await;
 }
