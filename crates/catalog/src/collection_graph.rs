@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidemark_repr::{CollectionId, NodeId, PartitionId, Timestamp};
 use tidemark_timeline::{CollectionGraph, FrontierSummary};
 
+use crate::Item;
 use crate::metadata::{Metadata, NodeStatus};
 
 /// An input that is less than this behind the snapshot of a view, as after its own rebuild, is about to reach it.
@@ -68,6 +69,17 @@ impl CollectionGraph for Metadata {
         // The plain views that those definitions name can have other inputs by now.
         let other_inputs = BTreeSet::from_iter(others.flat_map(|item| item.list_plan_inputs()).filter(is_additional));
         current.into_iter().flat_map(|item| &item.dependencies).copied().chain(other_inputs)
+    }
+
+    fn list_new_inputs(&self, after: Timestamp) -> impl Iterator<Item = (CollectionId, Timestamp)> {
+        let changes = self.catalog.list_items().filter_map(move |item| {
+            let changed_at = item.renamed_at.max(if item.is_plain_view() { item.revision.defined_at } else { 0 });
+            (changed_at > after).then_some((item.id, changed_at))
+        });
+        changes.flat_map(|(id, changed_at)| {
+            let inputs = self.catalog.list_reachable_items(id, Item::is_plain_view).into_iter();
+            inputs.filter(|input| input.is_collection()).map(move |input| (input.id, changed_at))
+        })
     }
 
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)> {

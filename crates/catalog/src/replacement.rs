@@ -58,6 +58,9 @@ pub struct StagedView {
     pub expires_at: Timestamp,
     /// Whether it can take over, or why it cannot. It is `None` while it hydrates.
     pub outcome: Option<SqlResult<()>>,
+    /// The indexes of the output partitions that have hydrated it, and get no rows from the serving generation.
+    #[serde(default)]
+    pub waiting_outputs: BTreeSet<u32>,
 }
 
 /// One change to the staged and the former definitions.
@@ -76,6 +79,10 @@ pub enum StagingOp {
     End { token: u64 },
     /// Removes the former definitions of the view `id` that ended at or before `since`.
     CompactDefinitions { id: CollectionId, since: Timestamp },
+    /// Adds `index` to the [waiting outputs](StagedView::waiting_outputs) of the view `id`.
+    AddWaitingOutput { token: u64, id: CollectionId, index: u32 },
+    /// Like [`CatalogOp::RebindView`], for the former definition of the view `id` that ended at `end`.
+    RebindDefinition { id: CollectionId, end: Timestamp, view: Box<MaterializedView> },
 }
 
 /// The definitions of materialized views that workers need beside the current ones.
@@ -101,7 +108,16 @@ impl StagedView {
         };
         let inputs =
             item.list_plan_inputs().into_iter().filter_map(|id| catalog.get_item(id)).map(remove_plan).collect();
-        Self { token, item: item.clone(), inputs, refuses_errors, is_committed: false, expires_at: 0, outcome: None }
+        Self {
+            token,
+            item: item.clone(),
+            inputs,
+            refuses_errors,
+            is_committed: false,
+            expires_at: 0,
+            outcome: None,
+            waiting_outputs: BTreeSet::new(),
+        }
     }
 
     /// Returns the catalog in which its dataflow is planned.
@@ -196,8 +212,19 @@ impl Catalog {
                 let view = self.get_staged_view(*id).filter(|view| view.token == *token && view.outcome.is_none());
                 Vec::from_iter(view.map(|view| StagedView { outcome: Some(outcome.clone()), ..view.clone() }))
             }
+            StagingOp::AddWaitingOutput { token, id, index } => {
+                let mut view = self.get_staged_view(*id).filter(|view| view.token == *token).cloned();
+                view.iter_mut().for_each(|view| _ = view.waiting_outputs.insert(*index));
+                Vec::from_iter(view)
+            }
             StagingOp::End { token } => {
                 list_views(token).iter().for_each(|view| _ = self.replacements.staged.remove(&view.item.id));
+                return Ok(());
+            }
+            StagingOp::RebindDefinition { id, end, view } => {
+                if let Some(former) = self.replacements.ended.get_mut(&(*id, *end)) {
+                    Arc::make_mut(former).kind = ItemKind::MaterializedView((**view).clone());
+                }
                 return Ok(());
             }
             StagingOp::CompactDefinitions { id, since } => {

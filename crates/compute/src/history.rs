@@ -19,7 +19,7 @@ use tidemark_client::StreamError;
 use tidemark_dataplane::HostedPartition;
 use tidemark_protocol::history::ErrorInterval;
 use tidemark_repr::memory::MemoryPool;
-use tidemark_repr::{SqlError, Timestamp};
+use tidemark_repr::{SqlError, SqlState, Timestamp};
 use tidemark_timeline::{Backoff, Compaction};
 
 use crate::replay::{Interruption, Replay};
@@ -190,6 +190,11 @@ impl<'a> Restoration<'a> {
                 // A stream waits for workers that are down only while its own time is held. They may have the later ones.
                 if timestamp >= self.view.get_required_since() {
                     let (host, times) = (&self.view.worker.host, timestamp.max(cursor)..since.min(attempt.last));
+                    if self.is_abandoned(times.end - 1) {
+                        let message = "its definition was replaced before it had computed that time";
+                        self.store_error(times, SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message)).await?;
+                        return Ok(None);
+                    }
                     host.inherit_error_intervals(self.view.get_partition_id(), collection, times.clone()).await?;
                     self.plan.record_loss(times.start, times.end);
                 }
@@ -219,6 +224,13 @@ impl<'a> Restoration<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Returns whether the catalog no longer has the view's definition of `timestamp`.
+    fn is_abandoned(&self, timestamp: Timestamp) -> bool {
+        let metadata = self.view.worker.control.get_metadata();
+        let definition = metadata.catalog.find_definition_at(self.view.item.id, timestamp);
+        definition.is_some_and(|(_, item)| timestamp < item.revision.defined_at)
     }
 
     /// Records that the view fails with `cause` at `times`.

@@ -139,7 +139,7 @@ impl Pipeline {
     }
 
     fn open_for_purpose(view: &View, start: SnapshotStart, purpose: Purpose) -> SqlResult<Self> {
-        match view.find_earlier_definition(&view.worker.control.get_metadata(), start.as_of) {
+        match view.find_earlier_definition(&view.worker.control.get_metadata(), start.as_of, purpose) {
             None => Self::open_definition(view, start, purpose, None),
             earlier => Self::open_definition(view, SnapshotStart::new_fixed(start.as_of), purpose, earlier.as_ref()),
         }

@@ -2,6 +2,9 @@
 //!
 //! An attempt has a slot, because its dataflow is as large as the view. Its inputs may need a replay themselves, and
 //! thus a slot. So it asks for one only once they have answered, and ends if they stop answering.
+//!
+//! Views that have reversed their dependency need each other's replays, but always of a later time. So an attempt that
+//! waits for an input yields to every later reader, however near.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -21,7 +24,7 @@ use crate::view::View;
 /// at most half of the time.
 const MIN_ATTEMPT_DURATION: Duration = Duration::from_secs(1);
 
-/// A reader that is less than this ahead of an attempt waits for it.
+/// A reader that is less than this ahead of an attempt that has its inputs waits for it.
 const MIN_PREEMPTION_DISTANCE_MS: u64 = 1000;
 
 /// Why an attempt has ended before its last time.
@@ -97,15 +100,10 @@ impl<'a> Replay<'a> {
     async fn compute_changes(&mut self, stall_timeout: Duration) -> Result<(), Interruption> {
         let view = self.view;
         let mut pipeline = Pipeline::open_replay(view, self.attempt.since).map_err(Interruption::SnapshotFailed)?;
-        let wait_for_slot = async {
-            let advance = pipeline.receive_advance().await.map_err(Interruption::Input)?;
-            Ok((advance, view.worker.restoration_slots.acquire().await))
-        };
-        let (mut advance, _slot) = tokio::select! {
-            biased;
-            result = wait_for_slot => result?,
-            since = self.wait_for_later_reader() => return Err(Interruption::Preempted(since)),
-        };
+        let mut advance =
+            self.wait_unless_preempted(pipeline.receive_advance(), 0).await?.map_err(Interruption::Input)?;
+        let _slot =
+            self.wait_unless_preempted(view.worker.restoration_slots.acquire(), MIN_PREEMPTION_DISTANCE_MS).await?;
         let started_at = Instant::now();
         match self.load_snapshot(&mut pipeline, &mut advance).await {
             Err(Interruption::SnapshotFailed(error)) => {
@@ -122,7 +120,8 @@ impl<'a> Replay<'a> {
                 return Ok(());
             }
             let result = tokio::time::timeout(stall_timeout.max(min_duration), pipeline.receive_advance()).await;
-            advance = result.map_err(|_| Interruption::Stalled)?.map_err(Interruption::Input)?;
+            let stall = |_| self.find_later_reader(0).map_or(Interruption::Stalled, Interruption::Preempted);
+            advance = result.map_err(stall)?.map_err(Interruption::Input)?;
         }
     }
 
@@ -181,25 +180,33 @@ impl<'a> Replay<'a> {
             pipeline.apply_advance(step, emit).map_err(Interruption::StepFailed)?;
             self.cursor = timestamp;
             if Instant::now() >= preemptible_at
-                && let Some(since) = self.find_later_reader().or_else(|| self.find_unexpired_start())
+                && let Some(since) =
+                    self.find_later_reader(MIN_PREEMPTION_DISTANCE_MS).or_else(|| self.find_unexpired_start())
             {
                 return Err(Interruption::Preempted(since));
             }
         }
     }
 
-    /// Returns the time from which the latest waiting reader needs a replay, if that is far ahead of this one.
-    fn find_later_reader(&self) -> Option<Timestamp> {
+    /// Returns the time from which the latest waiting reader needs a replay, if that is more than `distance_ms` ahead.
+    fn find_later_reader(&self, distance_ms: u64) -> Option<Timestamp> {
         let requested = self.partition.upgrade()?.list_requested_times();
         let latest = requested.into_iter().rev().find_map(|timestamp| self.plan.find_attempt(timestamp))?;
-        Some(latest.since).filter(|since| *since > self.cursor + MIN_PREEMPTION_DISTANCE_MS)
+        Some(latest.since).filter(|since| *since > self.cursor + distance_ms)
     }
 
-    async fn wait_for_later_reader(&self) -> Timestamp {
+    /// Waits for `future`, unless a reader waits that is more than `distance_ms` ahead.
+    async fn wait_unless_preempted<T>(
+        &self,
+        future: impl Future<Output = T>,
+        distance_ms: u64,
+    ) -> Result<T, Interruption> {
+        let mut future = std::pin::pin!(future);
         loop {
-            tokio::time::sleep(MIN_ATTEMPT_DURATION).await;
-            if let Some(since) = self.find_later_reader() {
-                return since;
+            if let Ok(output) = tokio::time::timeout(MIN_ATTEMPT_DURATION, &mut future).await {
+                return Ok(output);
+            } else if let Some(since) = self.find_later_reader(distance_ms) {
+                return Err(Interruption::Preempted(since));
             }
         }
     }

@@ -10,20 +10,26 @@
 //! |---|---|---|
 //! | While the definition is staged | The stream of the serving generation | At once, so the difference is ready at `T` |
 //! | As a replay, while the definition is staged | The same stream | With a snapshot at its start |
-//! | Before a known `T`, as in a rebuild or a replay | A dataflow of the former definition | With a snapshot at `T` |
+//! | Before a known `T`, while an earlier generation remains | The same stream. A replay uses it only if that is split | With a snapshot at `T` |
+//! | As any other replay before `T` | A dataflow of the former definition | With a snapshot at `T` |
+//!
+//! The present never waits for a former definition, which may be why the view was replaced. If no earlier generation
+//! delivers the rows, the partition starts at `T`, and a replay computes the change at `T` for those who hold it.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::Metadata;
-use tidemark_catalog::{Catalog, CatalogOp, Item, StagingOp};
+use tidemark_catalog::{Catalog, CatalogOp, Item, StagedView, StagingOp};
 use tidemark_client::StreamError;
 use tidemark_expr::{Function, Mfp, MfpEvaluator, RelationExpr, ScalarExpr};
 use tidemark_repr::hash::HashMap;
+use tidemark_repr::memory::MemoryPool;
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Diff, Row, SqlError, SqlResult, Stage, Timestamp, UpdateBatch, planted};
+use tidemark_repr::{Diff, Row, SqlError, Stage, Timestamp, UpdateBatch, planted};
 use tidemark_runtime::pool::{self, Priority, Task, TaskControl};
 use tokio::sync::watch;
 
@@ -31,25 +37,57 @@ use crate::definition_gate::{DefinitionGate, UNKNOWN_END};
 use crate::pipeline::{Pipeline, Purpose};
 use crate::view::View;
 
+/// A staged partition reports that it waits for the serving generation after this long.
+const WAIT_REPORT_DELAY: Duration = Duration::from_secs(2);
+/// A partition starts at the replacement if an earlier generation has not reached that after this long.
+const SWITCH_TIMEOUT_MS: u64 = 10_000;
+
 /// A definition that precedes the one of a partition's generation.
 pub(crate) struct EarlierDefinition {
     pub item: Arc<Item>,
     /// Whether its rows are read from the serving generations instead of computed.
     pub is_serving: bool,
+    /// Whether the replacement has yet to commit.
+    is_staged: bool,
 }
 
 impl View {
     /// Returns the definition of `as_of`, unless it is that of the generation. If it is compacted, the result is a later one.
-    pub fn find_earlier_definition(&self, metadata: &Metadata, as_of: Timestamp) -> Option<EarlierDefinition> {
+    pub fn find_earlier_definition(
+        &self,
+        metadata: &Metadata,
+        as_of: Timestamp,
+        purpose: Purpose,
+    ) -> Option<EarlierDefinition> {
         let (partition, catalog) = (self.get_partition_id(), &metadata.catalog);
         let generation = metadata.get_generation(partition).filter(|_| partition.stage == Stage::Output)?;
         let item = catalog.find_definition_at(self.item.id, as_of)?.1.clone();
         if generation.is_staged() {
-            return Some(EarlierDefinition { item, is_serving: true });
+            return Some(EarlierDefinition { item, is_serving: true, is_staged: true });
         }
         let is_earlier = as_of < catalog.find_generation_definition(self.item.id, generation)?.1.revision.defined_at;
-        (is_earlier && !planted::is_active("replay-latest-plan"))
-            .then_some(EarlierDefinition { item, is_serving: false })
+        let source = metadata.layouts.get(&self.item.id)?.find_generation(as_of);
+        let is_serving = source.id != generation.id && (purpose == Purpose::Maintenance || source.plan.is_some());
+        (is_earlier && !planted::is_active("replay-latest-plan")).then_some(EarlierDefinition {
+            item,
+            is_serving,
+            is_staged: false,
+        })
+    }
+
+    /// Returns the time at which the definition of the partition's generation took effect, once it has.
+    pub fn find_definition_start(&self) -> Option<Timestamp> {
+        let metadata = self.worker.control.get_metadata();
+        let generation =
+            metadata.get_generation(self.get_partition_id()).filter(|generation| !generation.is_staged())?;
+        Some(metadata.catalog.find_generation_definition(self.item.id, generation)?.1.revision.defined_at)
+    }
+
+    /// Returns `as_of`, or the start of the definition if a build at `as_of` would have to compute a former one.
+    pub fn skip_former_definitions(&self, as_of: Timestamp) -> Timestamp {
+        let earlier = self.find_earlier_definition(&self.worker.control.get_metadata(), as_of, Purpose::Maintenance);
+        let start = earlier.filter(|earlier| !earlier.is_serving).and_then(|_| self.find_definition_start());
+        start.unwrap_or(as_of)
     }
 
     /// Returns the filter that gives this partition its share of rows with `arity` columns.
@@ -63,15 +101,41 @@ impl View {
         vec![ScalarExpr::new_call(Function::IsInRange(range, None), columns.into_iter().map(read_column).collect())]
     }
 
-    /// Tells the session that has staged this partition's definition what has become of it.
-    async fn report_staging_outcome(&self, outcome: SqlResult<()>) {
-        let (control, id) = (&self.worker.control, self.item.id);
-        let metadata = control.get_metadata();
+    /// Tells the session that has staged this partition's definition that it has failed.
+    pub async fn report_staging_failure(&self, error: SqlError) {
+        let id = self.item.id;
+        self.report_staging(|token| StagingOp::SetOutcome { token, id, outcome: Err(error) }).await;
+    }
+
+    /// Tells the leader that the staged definition is hydrated here, and that the serving generation has sent no rows.
+    async fn report_waiting_output(&self) {
+        let (id, index) = (self.item.id, self.get_partition_id().index);
+        let is_reported = |staged: &StagedView| staged.waiting_outputs.contains(&index);
+        if !self.worker.control.get_metadata().catalog.get_staged_view(id).is_some_and(is_reported) {
+            self.report_staging(|token| StagingOp::AddWaitingOutput { token, id, index }).await;
+        }
+    }
+
+    async fn report_staging(&self, build_operation: impl FnOnce(u64) -> StagingOp) {
+        let (control, metadata) = (&self.worker.control, self.worker.control.get_metadata());
         let generation = metadata.get_generation(self.get_partition_id()).filter(|generation| generation.is_staged());
         if let Some(token) = generation.and_then(|generation| generation.staging_token) {
-            // The next build repeats a report that is lost.
-            control.execute_ddl(vec![CatalogOp::Staging(StagingOp::SetOutcome { token, id, outcome })]).await.ok();
+            // The caller, or the next build, repeats a report that is lost.
+            control.execute_ddl(vec![CatalogOp::Staging(build_operation(token))]).await.ok();
         }
+    }
+
+    /// Returns whether the generation that answers before `end` has not reached it within [`SWITCH_TIMEOUT_MS`].
+    fn is_switch_overdue(&self, end: Timestamp) -> bool {
+        let control = &self.worker.control;
+        if control.get_published().timestamp < end.saturating_add(SWITCH_TIMEOUT_MS) {
+            return false;
+        }
+        let (metadata, summary) = (control.get_metadata(), control.get_summary());
+        metadata.resolve_partition(self.get_partition_id().get_logical_id(), end.saturating_sub(1)).any(|source| {
+            let mut uppers = metadata.get_replicas(source).iter().map(|node| summary.get_lagging_upper(source, *node));
+            uppers.all(|upper| upper.is_some_and(|upper| upper < end))
+        })
     }
 }
 
@@ -180,6 +244,7 @@ pub(crate) struct Transition {
     shared: Arc<SharedState>,
     purpose: Purpose,
     is_serving: bool,
+    is_staged: bool,
     /// Selects the partition's rows of a former definition. Inside the plan, it would hide the errors of other ranges.
     range_filter: Option<MfpEvaluator>,
     /// Dropping it cancels the task.
@@ -201,6 +266,7 @@ impl Transition {
             shared: Arc::new(shared),
             purpose,
             is_serving: earlier.is_serving,
+            is_staged: earlier.is_staged,
             range_filter: predicates.map(|predicates| MfpEvaluator::new(Mfp::new(arity).filter(predicates))),
             successor: None,
         }
@@ -224,7 +290,7 @@ impl Transition {
 
     /// Returns whether the staged definition runs beside this one. A replay ends before it takes over.
     fn runs_staged_definition(&self) -> bool {
-        self.is_serving && self.purpose == Purpose::Maintenance
+        self.is_staged && self.purpose == Purpose::Maintenance
     }
 
     fn get_view(&self) -> Arc<View> {
@@ -246,7 +312,7 @@ impl Transition {
                     Pipeline::open_successor(&view, as_of, purpose, is_staged).map_err(StreamError::Failed)?;
                 match shared.run_successor(&view, pipeline, own_control).await {
                     Err(StreamError::Failed(error)) if is_staged => {
-                        view.report_staging_outcome(Err(error.clone())).await;
+                        view.report_staging_failure(error.clone()).await;
                         Err(StreamError::Failed(error))
                     }
                     result => result,
@@ -262,9 +328,18 @@ impl Transition {
         receive: impl Future<Output = Result<(), StreamError>>,
     ) -> Result<Timestamp, StreamError> {
         let limit = self.wait_for_limit().await?;
+        let waiting_view = self.runs_staged_definition().then(|| self.get_view());
+        let report_wait = async {
+            while let Some(view) = &waiting_view {
+                tokio::time::sleep(WAIT_REPORT_DELAY).await;
+                view.report_waiting_output().await;
+            }
+            std::future::pending().await
+        };
         let result = tokio::select! {
             biased;
             result = receive => result,
+            result = report_wait => result,
             result = self.wait_for_end() => result,
         };
         match result {
@@ -291,7 +366,7 @@ impl Transition {
         }
     }
 
-    /// Returns once the pipeline needs no further input, or fails once the generation that it reads is removed.
+    /// Returns once the pipeline needs no further input, or fails once the generation that it reads is removed or overdue.
     async fn wait_for_end(&mut self) -> Result<(), StreamError> {
         let (view, gate) = (self.get_view(), self.shared.gate.clone());
         let (partition, is_serving) = (view.get_partition_id(), self.is_serving);
@@ -300,8 +375,12 @@ impl Transition {
             let layout = metadata.layouts.get(&partition.collection).filter(|_| is_serving);
             layout.is_some_and(|layout| layout.list_generations()[0].id == partition.generation)
         };
-        gate.wait_until(|| gate.has_ended() || has_lost_source()).await;
-        if gate.has_ended() { Ok(()) } else { Err(self.build_compacted_error(0)) }
+        let is_overdue = || self.purpose == Purpose::Maintenance && view.is_switch_overdue(gate.get_end());
+        gate.wait_until(|| gate.has_ended() || has_lost_source() || is_overdue()).await;
+        match gate.has_ended() {
+            true => Ok(()),
+            false => Err(self.build_compacted_error(if is_overdue() { gate.get_end() } else { 0 })),
+        }
     }
 
     fn build_compacted_error(&self, since: Timestamp) -> StreamError {
@@ -313,10 +392,17 @@ impl Transition {
     async fn handle_input_error(&mut self, error: StreamError) -> StreamError {
         match error {
             StreamError::Dropped { .. } if !self.is_serving => self.build_compacted_error(self.shared.gate.get_end()),
-            // A view that has stopped serves nobody, so its replacement waits for nothing more.
-            StreamError::Failed(_) if self.runs_staged_definition() => {
-                self.get_view().report_staging_outcome(Ok(())).await;
-                error
+            // The leader knows whether the serving generation has stopped. A lack of memory for its rows is this partition's.
+            StreamError::Failed(ref cause)
+                if self.runs_staged_definition() && !MemoryPool::is_exhaustion_error(cause) =>
+            {
+                self.get_view().report_waiting_output().await;
+                // The error is not this partition's, whose next build follows the commit or finds the view running again.
+                let gate = self.shared.gate.clone();
+                tokio::time::timeout(WAIT_REPORT_DELAY, gate.wait_until(|| gate.get_end() != Timestamp::MAX))
+                    .await
+                    .ok();
+                self.build_compacted_error(Some(gate.get_end()).filter(|end| *end != Timestamp::MAX).unwrap_or(0))
             }
             _ => error,
         }

@@ -292,6 +292,7 @@ impl View {
                 }
                 error => error,
             };
+            let error = self.handle_transition_error(error, min_as_of).await;
             let is_too_large =
                 matches!(&error, PipelineError::Evaluation(cause) if cause.state == SqlState::OUT_OF_MEMORY);
             let memory = &self.worker.view_memory;
@@ -339,6 +340,24 @@ impl View {
         }
     }
 
+    /// Reports an `error` of a staged definition. One of a build that began with the rows of an earlier definition need
+    /// not be the view's, so the next build starts after the replacement.
+    async fn handle_transition_error(&self, error: PipelineError, min_as_of: Timestamp) -> PipelineError {
+        let timestamp = self.as_of.load(Ordering::Relaxed);
+        match (self.find_definition_start(), error) {
+            (Some(since), PipelineError::Evaluation(_) | PipelineError::Input(StreamError::Failed(_)))
+                if timestamp.max(min_as_of) < since =>
+            {
+                StreamError::Compacted { collection: self.item.id, timestamp, since }.into()
+            }
+            (_, PipelineError::Evaluation(cause)) => {
+                self.report_staging_failure(cause.clone()).await;
+                cause.into()
+            }
+            (_, error) => error,
+        }
+    }
+
     fn describe_failure(&self, cause: &SqlError, retry_delay: Duration) -> SqlError {
         let message = format!("materialized view \"{}\" has stopped: {}", self.item.name.item, cause.message);
         let default_hint = "Change the view or its inputs, or raise --view-memory-limit-bytes on the compute workers.";
@@ -350,7 +369,7 @@ impl View {
     /// Loads the snapshot at `as_of`, or later if the view is served elsewhere, and follows the inputs until something fails.
     async fn run_build(self: &Arc<Self>, as_of: Timestamp) -> Result<Infallible, PipelineError> {
         let (started_at, end) = (Instant::now(), self.find_definition_end());
-        let as_of = end.map_or(as_of, |end| as_of.min(end - 1));
+        let as_of = self.skip_former_definitions(end.map_or(as_of, |end| as_of.min(end - 1)));
         self.report_hydrating(as_of);
         // The output of a staged generation has a fixed time, which its other stages must have too.
         let is_staged =

@@ -12,7 +12,7 @@ use tidemark_catalog::{
 };
 use tidemark_protocol::load::SATURATED_PERCENT;
 use tidemark_protocol::operation::Cause;
-use tidemark_repr::{CollectionId, Stage, Timestamp};
+use tidemark_repr::{CollectionId, PartitionId, Stage, Timestamp};
 use tidemark_timeline::{Compaction, FrontierMerger, HoldKind};
 
 use crate::loads::{Period, ViewLoads};
@@ -28,12 +28,15 @@ pub(crate) const MAX_TOTAL_STAGE_BYTES: usize = 64 << 20;
 /// Each generation costs as much as the view, so a further one waits until the oldest is removed. The one that
 /// starts an archive is exempt, because the others are not removed before that archive has passed them.
 const MAX_GENERATION_COUNT: usize = 3;
+/// Generations of this total size may be this many, so that repeated replacements need not wait for the default history.
+const MAX_SMALL_LAYOUT_BYTES: u64 = 16 << 20;
+const MAX_SMALL_GENERATION_COUNT: usize = 16;
 /// A range that needs this much is at the limit of its one thread.
 const OVERLOAD_MILLICORES: u64 = 900;
 /// Every row of a route is compared with its hot keys. Few keys can each have a large share of a partition.
 const MAX_HOT_KEY_COUNT: usize = MAX_PARTITION_COUNT as usize;
 /// A generation that is this far behind is overloaded, and answers no read in time.
-const OVERLOAD_LAG_MS: u64 = 2_000;
+pub(crate) const OVERLOAD_LAG_MS: u64 = 2_000;
 
 /// What one review decides from.
 pub(crate) struct Review<'a, Health> {
@@ -98,8 +101,16 @@ pub(crate) fn needs_one_output(item: &Item, generation: &Generation) -> bool {
 #[derive(Default)]
 struct ViewState {
     count_policy: CountPolicy,
-    /// The `RETAIN HISTORY` duration with which the planner could not split the view.
-    unsplittable_retention_ms: Option<u64>,
+    /// The version of the view that the planner could not split.
+    unsplittable_version: Option<PlanningVersion>,
+}
+
+/// The `RETAIN HISTORY` duration of a view, and the revision numbers of it and of its inputs.
+type PlanningVersion = (u64, Vec<u32>);
+
+fn build_planning_version(metadata: &Metadata, item: &Item) -> PlanningVersion {
+    let inputs = item.list_plan_inputs().into_iter().filter_map(|id| metadata.catalog.get_item(id));
+    (item.get_retain_history_ms(), inputs.map(|input| input.revision.number).chain([item.revision.number]).collect())
 }
 
 /// The leader's decisions about generations. Its state is volatile.
@@ -170,22 +181,18 @@ impl GenerationPolicy {
         let (item, token, current) = (&staged.item, staged.token, layout.get_current());
         let change_layout = |change| MetadataChange::ChangeLayout(item.id, change);
         if let Some(pending) = layout.get_pending().filter(|pending| pending.is_staged()) {
-            let is_ready = staged.outcome.is_none() && review.has_caught_up(item, pending, current);
+            let is_ready = staged.outcome.is_none()
+                && (review.has_caught_up(item, pending, current) || review.waits_for_stalled_view(staged, layout));
             let outcome =
                 is_ready.then(|| build_staging_change(StagingOp::SetOutcome { token, id: item.id, outcome: Ok(()) }));
             return Some(
                 outcome.into_iter().chain(review.find_retirement(item.id, layout).map(change_layout)).collect(),
             );
         }
-        let starts = Vec::from_iter(layout.list_generations().iter().filter_map(|generation| generation.valid_from));
-        if starts.len() >= MAX_GENERATION_COUNT {
-            // Its successor computes the times that holds still need.
-            return (starts[1] + OVERLOAD_LAG_MS < review.published).then(|| vec![change_layout(LayoutChange::Retire)]);
+        if !review.has_room_for_replacement(item.id, layout) {
+            return review.may_retire_early(item.id, layout).then(|| vec![change_layout(LayoutChange::Retire)]);
         }
-        let view = item.as_materialized_view()?;
-        let current_count = current.get_range_count().min(find_max_range_count(review.metadata, view)?);
-        let range_count =
-            view.partition_count.unwrap_or(choose_first_range_count(review.get_costs(), view).max(current_count));
+        let range_count = review.choose_replacement_range_count(item, current)?;
         let shape = Shape { range_count, hot_keys: HotKeys::new() };
         let mut plan = None;
         if range_count > 1 {
@@ -202,6 +209,22 @@ impl GenerationPolicy {
         }
         *last_generation += 1;
         Some(vec![build_addition(item, *last_generation, &shape, plan), change_layout(LayoutChange::Stage(token))])
+    }
+
+    /// Returns the change that adds `generation` for the definition `item`, which this cut commits without a staged one.
+    pub(crate) fn add_unstaged_generation(
+        &mut self,
+        review: &Review<impl WorkerHealth>,
+        item: &Arc<Item>,
+        generation: u32,
+    ) -> MetadataChange {
+        let metadata = review.metadata;
+        let range_count = review.choose_replacement_range_count(item, metadata.layouts[&item.id].get_current());
+        let shape = Shape { range_count: range_count.unwrap_or(1), hot_keys: HotKeys::new() };
+        let request = PlanRequest { catalog: metadata.catalog.clone(), item: item.clone(), hot_keys: HotKeys::new() };
+        let result = (shape.range_count > 1).then(|| self.plans.take_or_request(request)).flatten();
+        let plan = result.and_then(|result| result.plan).filter(|plan| self.reserve_stage_bytes(metadata, plan));
+        build_addition(item, generation, &shape, plan)
     }
 
     /// Returns the change that adds the generation of `repartition` to `metadata`, or else requests its stages.
@@ -232,8 +255,8 @@ impl GenerationPolicy {
         if plan.is_none() {
             tracing::info!(view = %item.name, "the view cannot be split, or its stages exceed a size limit");
         }
-        self.views.entry(item.id).or_default().unsplittable_retention_ms =
-            plan.is_none().then(|| item.get_retain_history_ms());
+        self.views.entry(item.id).or_default().unsplittable_version =
+            plan.is_none().then(|| build_planning_version(metadata, item));
         plan
     }
 
@@ -273,7 +296,8 @@ impl GenerationPolicy {
         shape.range_count = view.partition_count.unwrap_or(shape.range_count);
         let has_idle_ranges = newest.plan.is_none() && newest.get_range_count() > 1;
         let must_replace = has_idle_ranges || needs_one_output(item, newest);
-        if state.unsplittable_retention_ms == Some(item.get_retain_history_ms()) && shape.range_count > 1 {
+        let is_current = |version: &PlanningVersion| *version == build_planning_version(review.metadata, item);
+        if shape.range_count > 1 && state.unsplittable_version.as_ref().is_some_and(is_current) {
             return must_replace.then(|| Shape { range_count: 1, hot_keys: HotKeys::new() });
         }
         (must_replace || shape != Shape::from_generation(newest)).then_some(shape)
@@ -291,6 +315,42 @@ fn build_addition(item: &Item, generation: u32, shape: &Shape, plan: Option<Arc<
 impl<Health: WorkerHealth> Review<'_, Health> {
     pub(crate) fn get_costs(&self) -> CostModel<'_> {
         CostModel { metadata: self.metadata, loads: &self.loads.nodes }
+    }
+
+    /// Returns the number of ranges for the definition `item`, which replaces that of the `current` generation.
+    fn choose_replacement_range_count(&self, item: &Item, current: &Generation) -> Option<u32> {
+        let view = item.as_materialized_view()?;
+        let current_count = current.get_range_count().min(find_max_range_count(self.metadata, view)?);
+        Some(view.partition_count.unwrap_or(choose_first_range_count(self.get_costs(), view).max(current_count)))
+    }
+
+    /// Returns whether a staged generation may join those of `layout`.
+    fn has_room_for_replacement(&self, view: CollectionId, layout: &Layout) -> bool {
+        let valid = layout.list_generations().iter().filter(|generation| generation.valid_from.is_some());
+        let find_bytes = |generation| self.loads.find_state_bytes(view, generation);
+        match valid.clone().count() {
+            ..MAX_GENERATION_COUNT => true,
+            MAX_SMALL_GENERATION_COUNT.. => false,
+            _ => valid.map(find_bytes).sum::<Option<u64>>().is_some_and(|bytes| bytes <= MAX_SMALL_LAYOUT_BYTES),
+        }
+    }
+
+    /// Returns whether the oldest generation may go before the transactions and holds of its times. Its successor computes
+    /// those, but not the default history.
+    fn may_retire_early(&self, view: CollectionId, layout: &Layout) -> bool {
+        let [oldest, Generation { valid_from: Some(switch_time), .. }, ..] = layout.list_generations() else {
+            return false;
+        };
+        let mut holds = self.compaction.list_interval_holds(PartitionId::new(view, 0));
+        let has_expired = holds.any(|hold| hold.kind == HoldKind::Default && hold.timestamp >= *switch_time);
+        self.find_retirement(view, layout).is_some()
+            || has_expired && (self.is_archived(view, *switch_time) || self.may_leave_replay(view, oldest))
+    }
+
+    /// Returns whether a successor may compute the unarchived times of `generation`. It runs a former definition as one
+    /// partition, which a split view can be too large for.
+    fn may_leave_replay(&self, view: CollectionId, generation: &Generation) -> bool {
+        generation.plan.is_none() || self.has_stopped(view, generation)
     }
 
     /// Returns why the view `item` should have `shape` in place of its `newest` generation.
@@ -342,12 +402,17 @@ impl<Health: WorkerHealth> Review<'_, Health> {
         let [oldest, successor, ..] = layout.list_generations() else { return None };
         // The partitions of a generation start at any time up to the switch.
         let is_unread = successor.valid_from.is_some_and(|switch_time| self.oldest_read >= switch_time);
-        let is_overloaded = self.is_behind(view, oldest);
-        // A former definition can have lost its inputs, and then never reaches the switch.
+        // A former definition need never reach the switch.
         let is_replaced =
             self.metadata.catalog.find_generation_definition(view, oldest).is_some_and(|(end, _)| end.is_some());
+        let is_overloaded = self.is_behind(view, oldest) || is_replaced && self.has_stopped(view, oldest);
+        // Only this generation can show that its definition is to be abandoned.
+        if is_replaced && self.is_in_first_hydration(view, oldest) && !self.is_stalled(view, oldest) {
+            return None;
+        }
+        let is_skipped = is_replaced && is_overloaded && self.may_leave_replay(view, oldest);
         let has_ended = successor.valid_from.is_some_and(|switch_time| {
-            switch_time < self.published && (self.is_archived(view, switch_time) || is_replaced && is_overloaded)
+            switch_time < self.published && (self.is_archived(view, switch_time) || is_skipped)
         });
         (has_ended && (is_unread || is_overloaded)).then_some(LayoutChange::Retire)
     }
@@ -371,7 +436,7 @@ impl<Health: WorkerHealth> Review<'_, Health> {
     }
 
     /// Returns the upper of the slowest partition of `generation` on its best replica, as far as it is known to lag.
-    fn find_upper(&self, view: CollectionId, generation: &Generation) -> Timestamp {
+    pub(crate) fn find_upper(&self, view: CollectionId, generation: &Generation) -> Timestamp {
         let uppers = generation.list_partitions(view).map(|(partition, nodes)| {
             let uppers = nodes.iter().map(|node| self.health.find_lagging_upper(partition, *node));
             uppers.map(|upper| upper.unwrap_or(self.published)).max().unwrap_or(0)

@@ -37,6 +37,7 @@ mod serving_ranges;
 mod serving_zones;
 mod slow_replicas;
 mod stage_planning;
+mod stalled_views;
 mod state;
 mod stored;
 mod term;

@@ -155,6 +155,14 @@ impl ViewLoads {
         Some(costs)
     }
 
+    /// Returns the size of one replica of `generation`, if all its partitions are measured.
+    pub(crate) fn find_state_bytes(&self, view: CollectionId, generation: &Generation) -> Option<u64> {
+        let find_bytes = |(partition, nodes)| {
+            self.list_replicas(partition, nodes).map(|replica| replica.latest.statistics.state_bytes).max()
+        };
+        generation.list_partitions(view).map(find_bytes).sum()
+    }
+
     /// Returns the sums over the partitions of each view's current generation, with the oldest replica of each.
     pub(crate) fn sum_statistics(&self, metadata: &Metadata) -> BTreeMap<CollectionId, ViewStatistics> {
         let mut totals = BTreeMap::<_, ViewStatistics>::new();

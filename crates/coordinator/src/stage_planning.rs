@@ -1,14 +1,16 @@
 //! The planning of stages, which can take seconds and so never runs in the loop of cuts.
 //!
 //! A review of the layouts takes a finished plan from the [`PlanQueue`] or requests it there, and the [`StagePlanner`]
-//! works on other threads. A partitioned view that DDL creates or gives retained history needs a
-//! generation in the same cut, so it is planned before that DDL is submitted.
+//! works on other threads. A partitioned view that DDL creates, gives retained history or replaces without
+//! staging needs a generation in the same cut, so it is planned before that DDL is submitted.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use serde::Serialize;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_catalog::{Catalog, CatalogOp, HotKeys, Item, ItemKind, PhysicalPlan, RestoreStep, count_message_bytes};
+use tidemark_repr::Column;
 use tokio::sync::Mutex;
 
 use crate::generations::{get_newest, needs_one_output};
@@ -24,6 +26,7 @@ const MAX_RESULT_BYTES: usize = 16 << 20;
 const MAX_SMALL_DEFINITION_BYTES: usize = 32 << 10;
 
 /// The arguments of [`PlanStages`].
+#[derive(Clone)]
 pub(crate) struct PlanRequest {
     pub catalog: Arc<Catalog>,
     pub item: Arc<Item>,
@@ -32,15 +35,42 @@ pub(crate) struct PlanRequest {
 
 impl PlanRequest {
     pub(crate) fn compute_result(self, plan_stages: PlanStages) -> PlanResult {
-        let Self { catalog, item, hot_keys } = self;
-        let plan = plan_stages(&catalog, &item, &hot_keys).filter(PhysicalPlan::is_storable).map(Arc::new);
-        PlanResult { byte_count: count_message_bytes(&(&item, &plan)), item, hot_keys, plan }
+        let plan = plan_stages(&self.catalog, &self.item, &self.hot_keys);
+        self.into_result(plan.filter(PhysicalPlan::is_storable).map(Arc::new))
     }
+
+    fn into_result(self, plan: Option<Arc<PhysicalPlan>>) -> PlanResult {
+        let (inputs, Self { item, hot_keys, .. }) = (self.describe_inputs(), self);
+        PlanResult { byte_count: count_message_bytes(&(&item, &plan, &inputs)), item, inputs, hot_keys, plan }
+    }
+
+    /// A catalog that predicts a commit has other revisions than that commit, so this lists the properties themselves.
+    fn describe_inputs(&self) -> Vec<InputProperties> {
+        let describe_input = |id| {
+            let input = self.catalog.get_item(id)?.without_changed_constraints();
+            let partition_columns = input.as_table().map(|table| table.partition_columns.clone()).unwrap_or_default();
+            Some(InputProperties {
+                columns: input.get_columns().to_vec(),
+                key_columns: input.get_key_columns().to_vec(),
+                partitioning: (partition_columns, input.get_partition_count()),
+            })
+        };
+        self.item.list_plan_inputs().into_iter().filter_map(describe_input).collect()
+    }
+}
+
+/// What stages may assume of an input.
+#[derive(PartialEq, Serialize)]
+struct InputProperties {
+    columns: Vec<Column>,
+    key_columns: Vec<usize>,
+    partitioning: (Vec<usize>, u32),
 }
 
 /// The stages for a [`PlanRequest`].
 pub(crate) struct PlanResult {
     item: Arc<Item>,
+    inputs: Vec<InputProperties>,
     hot_keys: HotKeys,
     /// `None` if the view cannot be split.
     pub plan: Option<Arc<PhysicalPlan>>,
@@ -48,9 +78,16 @@ pub(crate) struct PlanResult {
 }
 
 impl PlanResult {
-    /// Stages depend on the definition and on properties of its inputs that never change, not on the view's identifier.
-    fn is_valid_for(&self, item: &Item, hot_keys: &HotKeys) -> bool {
-        self.hot_keys == *hot_keys && self.item.kind == item.kind
+    /// Stages depend on the definition and on its inputs, not on the view's identifier.
+    fn is_valid_for(&self, request: &PlanRequest) -> bool {
+        let views = self.item.as_materialized_view().zip(request.item.as_materialized_view());
+        self.hot_keys == request.hot_keys
+            && views.is_some_and(|(planned, requested)| {
+                planned.has_same_dataflow(requested)
+                    && (&planned.columns, planned.retain_history_ms)
+                        == (&requested.columns, requested.retain_history_ms)
+            })
+            && self.inputs == request.describe_inputs()
     }
 }
 
@@ -72,7 +109,7 @@ impl PlanQueue {
 
     /// Returns the result for `request`, or queues the request if there is none.
     pub(crate) fn take_or_request(&mut self, request: PlanRequest) -> Option<PlanResult> {
-        let index = self.results.iter().position(|(_, result)| result.is_valid_for(&request.item, &request.hot_keys));
+        let index = self.results.iter().position(|(_, result)| result.is_valid_for(&request));
         if index.is_none() {
             self.requests.push_back(request);
         }
@@ -115,10 +152,15 @@ pub(crate) fn list_ddl_requests(
     if operations.iter().try_for_each(|operation| next.apply(operation, 0)).is_err() {
         return Vec::new();
     }
+    let redefined = next.list_redefined_items(&metadata.catalog).map(|(_, item)| item.id);
+    let unstaged = BTreeSet::from_iter(redefined.filter(|id| next.get_staged_view(*id).is_none()));
     let next = Arc::new(next);
     let build_request = |item: &Arc<Item>| {
         let hot_keys = match metadata.layouts.get(&item.id).map(get_newest) {
             None => is_partitioned_view(&item.kind).then(HotKeys::new)?,
+            Some(newest) if unstaged.contains(&item.id) => {
+                (is_partitioned_view(&item.kind) || newest.get_range_count() > 1).then(HotKeys::new)?
+            }
             Some(newest) => newest.plan.as_ref().filter(|_| needs_one_output(item, newest))?.hot_keys.clone(),
         };
         Some(PlanRequest { catalog: next.clone(), item: item.clone(), hot_keys })
@@ -133,7 +175,7 @@ fn may_need_stages(operation: &CatalogOp, is_partitioned_view: &impl Fn(&ItemKin
         CatalogOp::CreateItem { kind, .. } => is_partitioned_view(kind),
         CatalogOp::Restore { step: RestoreStep::AddItem(item), .. } => is_partitioned_view(&item.kind),
         CatalogOp::CreateWithId { operation, .. } => may_need_stages(operation, is_partitioned_view),
-        CatalogOp::SetRetainHistory { .. } => true,
+        CatalogOp::SetRetainHistory { .. } | CatalogOp::ReplaceDefinition { .. } => true,
         _ => false,
     }
 }
@@ -150,16 +192,16 @@ impl StagePlanner {
     }
 
     pub(crate) async fn plan_view(&self, request: PlanRequest) -> PlanResult {
-        let (item, hot_keys) = (request.item.clone(), request.hot_keys.clone());
-        let lock = &self.locks[usize::from(count_message_bytes(&item) > MAX_SMALL_DEFINITION_BYTES)];
+        let fallback = request.clone();
+        let lock = &self.locks[usize::from(count_message_bytes(&request.item) > MAX_SMALL_DEFINITION_BYTES)];
         let (plan_stages, guard) = (self.plan_stages, lock.clone().lock_owned().await);
         let planning = tidemark_runtime::task::spawn_blocking(move || {
             let _guard = guard;
             request.compute_result(plan_stages)
         });
         planning.await.unwrap_or_else(|error| {
-            tracing::error!(view = %item.name, %error, "cannot plan the stages of the view; it is not split");
-            PlanResult { byte_count: count_message_bytes(&item), item, hot_keys, plan: None }
+            tracing::error!(view = %fallback.item.name, %error, "cannot plan the stages of the view; it is not split");
+            fallback.into_result(None)
         })
     }
 }

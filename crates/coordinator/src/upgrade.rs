@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_catalog::metadata::{LayoutChange, Metadata, MetadataChange};
-use tidemark_catalog::{Catalog, CatalogOp, HotKeys, count_message_bytes};
-use tidemark_repr::SqlResult;
+use tidemark_catalog::{Catalog, CatalogOp, HotKeys, StagingOp, count_message_bytes};
+use tidemark_repr::{CollectionId, SqlResult, Timestamp};
 
 use crate::generations::MAX_TOTAL_STAGE_BYTES;
 use crate::metadata_draft::MetadataDraft;
@@ -44,6 +44,9 @@ impl Upgrade {
         let mut operations =
             Vec::from_iter(may_have_lost_password_removals(state).then_some(CatalogOp::SuspendPasswords));
         operations.extend(list_operations(&state.metadata.catalog, results_version.is_some()));
+        if results_version.is_some() {
+            operations.extend(replan_other_definitions(&state.metadata.catalog, list_operations));
+        }
         operations.extend(state.plan_history_upgrade());
         let mut catalog = Catalog::clone(&state.metadata.catalog);
         catalog.apply_all(&operations, state.last_cut)?;
@@ -53,7 +56,7 @@ impl Upgrade {
             tracing::warn!(?suspended_roles, "passwords are suspended; see `tidemark confirm-passwords --help`");
         }
         if results_version.is_some() {
-            changes.extend(replan_stages(&state.metadata, &Arc::new(catalog), plan_stages));
+            changes.extend(replan_stages(&state.metadata, &catalog, plan_stages));
         }
         if !changes.is_empty() {
             tracing::info!(change_count = changes.len(), "upgrading the stored metadata");
@@ -85,14 +88,35 @@ pub(crate) fn may_have_lost_password_removals(state: &State) -> bool {
     version.starts_with("3/") && (!lineage.list_upgrades().is_empty() || catalog.is_restored() || has_format_1_item())
 }
 
-/// Returns the changes that give each split generation of `metadata` the stages of its view in `catalog`.
-fn replan_stages(metadata: &Metadata, catalog: &Arc<Catalog>, plan_stages: PlanStages) -> Vec<MetadataChange> {
+/// Returns the operations that end the staged definitions, whose sessions are gone, and plan the former ones again. One
+/// whose catalog is evicted cannot be bound. It keeps its plan, which has the results that its times had.
+fn replan_other_definitions(catalog: &Catalog, list_operations: ListUpgradeOperations) -> Vec<CatalogOp> {
+    let replan_former = |(id, end): (CollectionId, Timestamp)| {
+        let operations = list_operations(&catalog.rewind_definition(id, end - 1)?, true);
+        operations.into_iter().find_map(|operation| match operation {
+            CatalogOp::RebindView { id: rebound_id, view } if rebound_id == id => {
+                Some(StagingOp::RebindDefinition { id, end, view })
+            }
+            _ => None,
+        })
+    };
+    let staged = catalog.list_staged_views().map(|view| StagingOp::End { token: view.token });
+    staged.chain(catalog.list_definition_ends().filter_map(replan_former)).map(CatalogOp::Staging).collect()
+}
+
+/// Returns the changes that give each split generation of `metadata` the stages of its definition in `catalog`. The first
+/// review cancels the staged generations.
+fn replan_stages(metadata: &Metadata, catalog: &Catalog, plan_stages: PlanStages) -> Vec<MetadataChange> {
     let (mut changes, mut stage_bytes) = (Vec::new(), 0);
     for (view, layout) in metadata.layouts.iter() {
-        let Some(item) = catalog.get_item(*view) else { continue };
         for generation in layout.list_generations().iter().filter(|generation| generation.plan.is_some()) {
+            let Some((_, item)) = catalog.find_generation_definition(*view, generation) else { continue };
             // Hot keys belong to the routes of the old plan.
-            let request = PlanRequest { catalog: catalog.clone(), item: item.clone(), hot_keys: HotKeys::new() };
+            let request = PlanRequest {
+                catalog: Arc::new(catalog.extract_inputs(item)),
+                item: item.clone(),
+                hot_keys: HotKeys::new(),
+            };
             let plan = request.compute_result(plan_stages).plan;
             stage_bytes += count_message_bytes(&plan);
             let plan = plan.filter(|_| stage_bytes <= MAX_TOTAL_STAGE_BYTES);

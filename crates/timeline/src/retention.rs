@@ -30,7 +30,7 @@ const PROTECTED_HISTORY: Duration = Duration::from_secs(2);
 
 /// What retention needs from the catalog and the placement.
 pub trait CollectionGraph {
-    /// Returns a number that changes whenever the result of [`Self::list_retentions`] does.
+    /// Returns a number that changes whenever the result of [`Self::list_retentions`] or [`Self::list_new_inputs`] does.
     fn get_catalog_version(&self) -> u64;
     /// Returns whether `collection` exists.
     fn has_collection(&self, collection: CollectionId) -> bool;
@@ -40,6 +40,9 @@ pub trait CollectionGraph {
     fn find_restore_timestamp(&self, collection: CollectionId) -> Option<Timestamp>;
     /// Lists the direct inputs of `collection`. Those of its former and staged definitions count, and can form cycles.
     fn list_inputs(&self, collection: CollectionId) -> impl Iterator<Item = CollectionId>;
+    /// Lists the collections that a rename or the replacement of a plain view `after` that time can have given to a
+    /// statement, each with the time of that change.
+    fn list_new_inputs(&self, after: Timestamp) -> impl Iterator<Item = (CollectionId, Timestamp)>;
     /// Lists the placed views, each with the replicas of all its partitions.
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)>;
     /// Lists the partitions of all tables, each with its replicas.
@@ -165,6 +168,7 @@ impl RetentionPolicy {
         if self.catalog_version != Some(graph.get_catalog_version()) {
             self.catalog_version = Some(graph.get_catalog_version());
             self.retentions = graph.list_retentions().collect();
+            self.subscribe_new_inputs(graph, resume_since);
         }
         if !self.leases.are_holds_known() {
             return None;
@@ -184,6 +188,17 @@ impl RetentionPolicy {
         holds.push(Hold::new_global(HoldKind::Standing, published));
         holds.push(Hold::new_global(HoldKind::Default, default_since));
         Some(Compaction::new(holds, inputs.compute_since(PROTECTED_HISTORY)))
+    }
+
+    /// An absent subscriber will need the collections that DDL gives its statement. Only it knows that statement.
+    fn subscribe_new_inputs(&mut self, graph: &impl CollectionGraph, resume_since: Timestamp) {
+        if self.subscribed_at.is_empty() {
+            return;
+        }
+        for (collection, changed_at) in graph.list_new_inputs(resume_since) {
+            let (_, last_cut) = self.subscribed_at.entry(collection).or_insert((changed_at, changed_at));
+            *last_cut = changed_at.max(*last_cut);
+        }
     }
 
     /// Lists the holds before they extend to inputs, each with its frontend if it has one.

@@ -39,6 +39,10 @@ impl CollectionGraph for Graph {
         (collection == VIEW).then_some(TABLE).into_iter()
     }
 
+    fn list_new_inputs(&self, _: Timestamp) -> impl Iterator<Item = (CollectionId, Timestamp)> {
+        std::iter::empty()
+    }
+
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)> {
         std::iter::once((VIEW, std::iter::once((PartitionId::new(VIEW, 0), WORKER))))
     }

@@ -191,6 +191,18 @@ impl Catalog {
         earlier.with_privileges_of(self)
     }
 
+    /// Returns the catalog of `timestamp` with only the item `id` and its dependencies, unless that time is evicted. Its
+    /// privileges are those of that time too.
+    pub fn rewind_definition(&self, id: CollectionId, timestamp: Timestamp) -> Option<Self> {
+        let mut earlier = (self.history.since <= timestamp).then(|| self.clone())?;
+        earlier.undo_versions(timestamp);
+        let kept = BTreeSet::from_iter(earlier.list_transitive_dependencies(id).into_iter().map(|item| item.id));
+        for id in Vec::from_iter(earlier.items.keys().copied().filter(|id| !kept.contains(id))) {
+            earlier.swap_version(ObjectVersion::Item(id, None));
+        }
+        Some(earlier)
+    }
+
     /// Returns this catalog with the privileges and the indexes of the later catalog `current`.
     pub fn with_privileges_of(self, current: &Self) -> Self {
         Self { current: Some(Arc::new(current.get_current().without_history())), ..self }

@@ -137,7 +137,7 @@ pub(crate) struct Reconciler {
 impl Reconciler {
     /// Adds the due changes of generations, views and logs to `draft`. Returns whether the replicas of a view have changed.
     pub(crate) fn review_placement(&mut self, review: &Review<impl WorkerHealth>, draft: &mut MetadataDraft) -> bool {
-        draft.push_changes(crate::replacements::settle_replacements(review));
+        draft.push_changes(crate::replacements::settle_replacements(review, &mut self.generations));
         let review = &Review { metadata: &draft.get_metadata().clone(), ..*review };
         let (changes, repartitions) = self.generations.review_layouts(review);
         draft.push_changes(changes);

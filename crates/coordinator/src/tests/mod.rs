@@ -7,6 +7,7 @@ mod generations;
 mod log_balance;
 mod log_membership;
 mod reconciler;
+mod replacements;
 mod requests;
 mod running_time;
 mod versions;

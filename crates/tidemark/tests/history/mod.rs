@@ -2,6 +2,7 @@
 
 mod archives;
 mod backups;
+mod changed_inputs;
 mod damaged_spills;
 mod discarded_history;
 mod former_inputs;

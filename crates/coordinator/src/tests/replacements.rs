@@ -1,0 +1,123 @@
+//! The generations and the stages of replaced definitions.
+
+use tidemark_catalog::{CatalogOp, HotKeys, Item, MaterializedView, StagedView, StagingOp};
+use tidemark_sql::optimizer::plan_stages;
+
+use super::generations::{build_load, start_with_views};
+use super::*;
+use crate::stage_planning::{PlanRequest, list_ddl_requests};
+use crate::upgrade::Upgrade;
+
+impl Harness {
+    fn get_view(&self, name: &str) -> std::sync::Arc<Item> {
+        self.state.metadata.catalog.find_item("public", name).unwrap().clone()
+    }
+
+    /// Commits `sql` without staging, after the planning that precedes a request.
+    fn execute_planned_ddl(&mut self, sql: &str) {
+        let ChangeRequest::ExecuteDdl(operations) = self.bind_ddl(sql) else { panic!("{sql} is no DDL") };
+        let is_partitioned_view = |kind: &_| self.leader.is_partitioned_view(&self.state.metadata, kind);
+        for request in list_ddl_requests(&self.state.metadata, &operations, &is_partitioned_view) {
+            self.leader.record_plan(request.compute_result(plan_stages), self.now_ms);
+        }
+        self.submit_request(ChangeRequest::ExecuteDdl(operations));
+    }
+
+    fn stage_view(&mut self, name: &str) {
+        let mut item = Item::clone(&self.get_view(name));
+        item.revision.definition_number += 1;
+        let views = vec![StagedView::new(1, &item.into(), &self.state.metadata.catalog, true)];
+        self.submit_request(ChangeRequest::ExecuteDdl(vec![CatalogOp::Staging(StagingOp::Start { views })]));
+    }
+
+    fn run_idle(&mut self, duration_ms: u64) {
+        self.run_with_loads(duration_ms, |_, id, _| build_load(id, 1));
+    }
+}
+
+fn replace_docks(query: &str) -> String {
+    format!("CREATE OR REPLACE MATERIALIZED VIEW docks AS {query}")
+}
+
+#[test]
+fn unused_stages_are_not_taken_after_their_input_has_lost_its_key() {
+    let (mut harness, _) = start_with_views(2, &["docks"]);
+    harness
+        .execute_planned_ddl("CREATE MATERIALIZED VIEW names WITH (PARTITIONS = 2) AS SELECT DISTINCT dock FROM docks");
+    let (catalog, item) = (harness.state.metadata.catalog.clone(), harness.get_view("names"));
+    let unused = PlanRequest { catalog, item, hot_keys: HotKeys::new() }.compute_result(plan_stages);
+    let keyed_plan = unused.plan.clone();
+    harness.leader.record_plan(unused, harness.now_ms);
+    harness.execute_planned_ddl(&replace_docks("SELECT dock, count(*) FROM scans GROUP BY dock, id"));
+    harness.run_idle(1_000);
+    let expected = plan_stages(&harness.state.metadata.catalog, &harness.get_view("names"), &HotKeys::new());
+    assert_ne!(keyed_plan.as_deref(), expected.as_ref());
+    assert_eq!(harness.get_layout("names").get_current().plan.as_deref(), expected.as_ref());
+}
+
+#[test]
+fn a_view_that_could_not_be_split_is_split_after_its_replacement() {
+    let (mut harness, _) = start_with_views(2, &[]);
+    let options = "WITH (PARTITIONS = 2, RETAIN HISTORY FOR '1h')";
+    harness.execute_planned_ddl(&format!(
+        "CREATE MATERIALIZED VIEW docks {options} AS SELECT dock, 1::bigint AS count FROM scans"
+    ));
+    assert_eq!(harness.get_layout("docks").get_current().get_range_count(), 1);
+    harness.execute_ddl(&replace_docks("SELECT dock, count(*) FROM scans GROUP BY 1"));
+    harness.execute_ddl("ALTER MATERIALIZED VIEW docks SET (PARTITIONS = 4)");
+    harness.run_idle(2_000);
+    assert_eq!(harness.get_layout("docks").get_current().get_range_count(), 4);
+}
+
+#[test]
+fn a_large_generation_outlives_the_default_history_of_a_third_replacement() {
+    let (mut harness, _) = start_with_views(2, &["docks"]);
+    for minimum in [1, 2] {
+        harness
+            .execute_ddl(&replace_docks(&format!("SELECT dock, count(*) FROM scans WHERE id > {minimum} GROUP BY 1")));
+    }
+    let run_with_large_views = |harness: &mut Harness, duration_ms| {
+        harness.run_with_loads(duration_ms, |_, id, _| {
+            let mut load = build_load(id, 1);
+            load.statistics.state_bytes = 100 << 20;
+            load
+        });
+        let layout = harness.get_layout("docks");
+        (layout.list_generations()[0].id == 0, layout.get_pending().is_some())
+    };
+    run_with_large_views(&mut harness, 3_000);
+    harness.stage_view("docks");
+    assert_eq!(run_with_large_views(&mut harness, 6_000), (true, false));
+    assert_eq!(run_with_large_views(&mut harness, 2_000), (false, true));
+}
+
+#[test]
+fn an_upgrade_plans_each_generation_from_its_own_definition() {
+    let (mut harness, _) = start_with_views(2, &[]);
+    let query = "SELECT dock, count(*) FROM scans GROUP BY 1";
+    harness.execute_planned_ddl(&format!("CREATE MATERIALIZED VIEW docks WITH (PARTITIONS = 2) AS {query}"));
+    let (former, catalog) = (harness.get_view("docks"), harness.state.metadata.catalog.clone());
+    // Another build has given the first definition another plan.
+    let view = former.as_materialized_view().unwrap();
+    let view = Box::new(MaterializedView { plan: view.plan.clone().project(vec![0, 1]), ..view.clone() });
+    harness.submit_request(ChangeRequest::ExecuteDdl(vec![CatalogOp::RebindView { id: former.id, view }]));
+    harness.execute_ddl("CREATE TABLE loads (dock int)");
+    harness.execute_planned_ddl(&replace_docks("SELECT dock, count(*) FROM loads GROUP BY 1"));
+    harness.execute_ddl("DROP TABLE scans");
+    harness.stage_view("docks");
+    harness.run_idle(200);
+    assert_eq!(harness.get_layout("docks").list_generations().len(), 3);
+
+    harness.leader = create_leader(&harness.state, harness.now_ms);
+    harness.leader.upgrade =
+        Upgrade::plan_changes(&harness.state, tidemark_sql::list_upgrade_operations, plan_stages).unwrap();
+    harness.commit_cut();
+    let upgraded = &harness.state.metadata.catalog;
+    let definitions = Vec::from_iter(upgraded.list_former_definitions(former.id).map(|(_, item)| &item.kind));
+    assert_eq!(definitions, [&former.kind]);
+    let plans =
+        harness.get_layout("docks").list_generations().iter().map(|generation| generation.plan.as_deref().cloned());
+    let expected = [(&catalog, former), (upgraded, harness.get_view("docks"))]
+        .map(|(catalog, item)| plan_stages(catalog, &item, &HotKeys::new()));
+    assert_eq!(Vec::from_iter(plans), expected);
+}

@@ -1,0 +1,54 @@
+//! Resumes across DDL that gives a statement or a view other inputs.
+
+use crate::history::*;
+
+/// Subscribes to `name` until its hold is stored, and returns a position.
+async fn subscribe_briefly(client: &Client, name: &str) -> i64 {
+    let timestamp = query_integer(client, "SELECT mz_now()").await;
+    query_rows(client, &format!("SUBSCRIBE {name} WITH (PROGRESS) AS OF {timestamp} UP TO {}", timestamp + 1)).await;
+    timestamp
+}
+
+/// Returns the sorted changes of `name` after `position`, without their timestamps.
+async fn fetch_changes(client: &Client, name: &str, position: i64) -> Vec<String> {
+    let upper = query_integer(client, "SELECT mz_now()").await + 1;
+    let rows =
+        query_rows(client, &format!("SUBSCRIBE {name} WITH (SNAPSHOT = false) AS OF {position} UP TO {upper}")).await;
+    let mut changes = Vec::from_iter(rows.iter().map(|row| row.split_once('|').unwrap().1.to_owned()));
+    changes.sort();
+    changes
+}
+
+#[tokio::test]
+async fn a_position_outlives_the_default_history_of_the_inputs_that_ddl_adds() {
+    let (_cluster, client) = start_cluster(1, &[]).await;
+    let tables = [("scans", 1), ("loads", 2), ("trips", 3), ("live.docks", 1), ("next.docks", 2), ("clock", 0)];
+    let tables = tables.map(|(name, id)| format!("CREATE TABLE {name} AS SELECT {id} AS id;")).concat();
+    query_rows(&client, &format!("CREATE SCHEMA live; CREATE SCHEMA next; {tables} CREATE VIEW events AS TABLE scans"))
+        .await;
+    let positions = [subscribe_briefly(&client, "events").await, subscribe_briefly(&client, "live.docks").await];
+    for change in [
+        "CREATE OR REPLACE VIEW events AS TABLE loads; ALTER SCHEMA live SWAP WITH next",
+        "CREATE OR REPLACE VIEW events AS TABLE trips",
+    ] {
+        let timestamp = commit_statement(&client, change).await;
+        wait_until_compacted(&client, "clock", timestamp + 500).await;
+    }
+    assert_eq!(fetch_changes(&client, "events", positions[0]).await, ["-1|1", "-1|2", "1|2", "1|3"]);
+    assert_eq!(fetch_changes(&client, "live.docks", positions[1]).await, ["-1|1", "1|2"]);
+}
+
+#[tokio::test]
+async fn views_that_have_reversed_their_dependency_replay_each_other() {
+    let (cluster, client) = start_cluster(1, &["--restart-delay=100ms", "--set=compute.rebuild-lookback=100ms"]).await;
+    query_rows(&client, "CREATE TABLE scans AS SELECT 10 AS weight").await;
+    let define_view = |name: &str, addend: i32, input: &str| {
+        format!("CREATE OR REPLACE MATERIALIZED VIEW {name} AS SELECT weight + {addend} AS weight FROM {input};")
+    };
+    query_rows(&client, &(define_view("details", 0, "scans") + &define_view("totals", 1, "details"))).await;
+    let position = subscribe_briefly(&client, "totals").await;
+    query_rows(&client, &(define_view("totals", 2, "scans") + &define_view("details", 3, "totals"))).await;
+    wait_for_metric(&cluster, "compute-0", "tidemark_compute_views", |view_count| view_count == 2.0).await;
+    cluster.get_node("compute-0").send_signal(libc::SIGKILL);
+    assert_eq!(fetch_changes(&client, "totals", position).await, ["-1|11", "1|12"]);
+}
