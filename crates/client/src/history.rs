@@ -10,6 +10,7 @@ use tidemark_protocol::history::{
     ErrorInterval, Extent, HistoryOperation, HistoryReply, HistoryRequest, HistoryResponse, HistorySpan,
 };
 use tidemark_protocol::replica::Refusal;
+use tidemark_repr::memory::{MemoryClass, MemoryPool};
 use tidemark_repr::{LogId, NodeId, PartitionId, SqlError, Timestamp, UpdateBatch};
 use tidemark_runtime::{RpcPool, Service};
 use tidemark_store::{Changes, Selection};
@@ -148,6 +149,7 @@ impl HistoryClient {
     pub async fn fetch_changes(&self, source: HistorySource, after: Timestamp) -> Result<Changes, Refusal> {
         let (mut changes, mut cursor) = self.fetch_change_chunk(source, after, None).await?;
         while cursor.is_some() {
+            MemoryPool::get_current().check_allocation(MemoryClass::Query, 0).map_err(|_| Refusal::Unavailable)?;
             let (chunk, next_cursor) = self.fetch_change_chunk(source, after, cursor).await?;
             changes.batches.extend(chunk.batches);
             (changes.upper, cursor) = (chunk.upper, next_cursor);

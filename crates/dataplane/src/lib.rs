@@ -18,8 +18,8 @@ mod stream;
 
 pub use cache::{CacheConfig, PartitionCache};
 pub use history::{
-    ArchiveCopier, HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile, compute_batch_checksum, compute_checksum,
-    has_uploaded_files, upload_file,
+    ArchiveCopier, ChangeSpill, HISTORY_FILE_BYTES, HistoryDirectory, HistoryFile, compute_batch_checksum,
+    compute_checksum, has_uploaded_files, upload_file,
 };
 pub use host::{HostConfig, HostedPartition, PartitionHost, SkipRequests, SkipResult, SkipStore, SnapshotRequests};
 pub use peek::{Reducer, evaluate_peek};

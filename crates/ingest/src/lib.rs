@@ -20,6 +20,8 @@ mod memory_grants;
 mod protocol;
 mod relative_changes;
 mod replica;
+mod sequential_recovery;
+mod table_writer;
 mod tables;
 mod worker;
 

@@ -5,14 +5,15 @@
 //!
 //! The `n` copies of a row in a table without a key have the numbers `0..n`.
 
-use tidemark_protocol::write::{ADD_COPY, CLEAR, DELETE, MOVE, PartitionWrites, REMOVE_COPY, UPSERT};
-use tidemark_repr::hash::HashMap;
-use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Datum, Diff, Key, Row, RowBatch, RowBatchBuilder, RowPacker, RowRef, Timestamp};
-use tidemark_store::{Change, Partition};
+use std::collections::BTreeMap;
 
-/// The rows that a `CLEAR` deletes at once.
-const CLEARED_ROW_COUNT: usize = 8192;
+use tidemark_protocol::write::{ADD_COPY, CLEAR, DELETE, MOVE, PartitionWrites, REMOVE_COPY};
+use tidemark_repr::work::charge_rows;
+use tidemark_repr::{Datum, Diff, Key, Row, RowPacker, RowRef};
+use tidemark_store::Partition;
+
+/// The result of some changes for each key that they name. `None` deletes its row.
+pub type ResolvedRows = BTreeMap<Key, Option<Row>>;
 
 /// Returns the key that an entry of the given `kind` deletes, and the row that it names.
 pub fn split_change(entry: &RowRef, kind: Diff, key_length: usize) -> (Option<&RowRef>, Option<&RowRef>) {
@@ -24,22 +25,12 @@ pub fn split_change(entry: &RowRef, kind: Diff, key_length: usize) -> (Option<&R
     }
 }
 
-/// Deletes all rows of `store`.
-pub fn clear_rows(store: &Partition, timestamp: Timestamp) {
-    let mut cursor = Some(0);
-    while let Some(start) = cursor {
-        let keys;
-        (keys, cursor) = store.list_latest_keys(start, CLEARED_ROW_COUNT);
-        charge_rows(keys.len());
-        store.apply_upserts(timestamp, keys.iter().map(Change::Delete));
-    }
-}
-
 /// The latest rows of a store, with changes that are not applied yet.
 struct Overlay<'a> {
     store: &'a Partition,
-    rows: HashMap<Key, Option<Row>>,
-    changes: RowBatchBuilder,
+    rows: ResolvedRows,
+    /// The size of `rows`, which have only the last version of each row.
+    byte_count: usize,
 }
 
 impl Overlay<'_> {
@@ -47,14 +38,19 @@ impl Overlay<'_> {
         self.rows.get(key).cloned().unwrap_or_else(|| self.store.get_latest_row(key))
     }
 
+    fn set_row(&mut self, key: Key, row: Option<Row>) {
+        let key_bytes = key.len();
+        let measure_entry = |row: &Option<Row>| key_bytes + row.as_ref().map_or(0, |row| row.as_bytes().len());
+        self.byte_count += measure_entry(&row);
+        self.byte_count -= self.rows.insert(key, row).as_ref().map_or(0, measure_entry);
+    }
+
     fn upsert_row(&mut self, row: &RowRef) {
-        self.rows.insert(Key::from_columns(row, self.store.get_key_columns()), Some(row.to_row()));
-        self.changes.push(row, UPSERT);
+        self.set_row(Key::from_columns(row, self.store.get_key_columns()), Some(row.to_row()));
     }
 
     fn delete_key(&mut self, key: &RowRef) {
-        self.rows.insert(Key::pack(key), None);
-        self.changes.push(key, DELETE);
+        self.set_row(Key::pack(key), None);
     }
 
     /// Counts the copies of the row with `hash` by an exponential search.
@@ -78,11 +74,23 @@ fn number_copy(hash: Datum<'_>, number: u32) -> Datum<'static> {
     Datum::Uuid(key)
 }
 
-/// Returns upserts of whole rows and deletes that have the effect of `writes`, which is no `CLEAR`, on the latest rows of `store`.
-pub fn resolve_changes(store: &Partition, writes: &PartitionWrites) -> RowBatch {
-    let mut overlay = Overlay { store, rows: HashMap::default(), changes: RowBatchBuilder::new() };
-    let mut packer = RowPacker::new();
+/// Returns the effect of the first changes of `writes`, which is no `CLEAR`, on the latest rows of `store`, and their number. It
+/// stops once the result has `limit_count` keys, or `limit_bytes` more than its first change can need.
+pub fn resolve_changes(
+    store: &Partition,
+    writes: &PartitionWrites,
+    limit_count: usize,
+    limit_bytes: usize,
+) -> (ResolvedRows, usize) {
+    let mut overlay = Overlay { store, rows: ResolvedRows::new(), byte_count: 0 };
+    let (mut packer, mut change_count, mut first_bytes) = (RowPacker::new(), 0, 0);
     for (entry, kind) in &writes.changes {
+        // Further updates of one large row then need no slice each, whose changelog would have all its versions.
+        first_bytes = if change_count == 1 { overlay.byte_count } else { first_bytes };
+        if overlay.rows.len() >= limit_count || overlay.byte_count >= first_bytes + limit_bytes {
+            break;
+        }
+        change_count += 1;
         charge_rows(1);
         let (deleted_key, row) = split_change(entry, kind, writes.key_columns.len());
         let Some(row) = row else {
@@ -107,7 +115,7 @@ pub fn resolve_changes(store: &Partition, writes: &PartitionWrites) -> RowBatch 
         deleted_key.into_iter().for_each(|key| overlay.delete_key(key));
         overlay.upsert_row(row);
     }
-    overlay.changes.finish()
+    (overlay.rows, change_count)
 }
 
 #[cfg(test)]
@@ -118,7 +126,7 @@ mod tests {
     use tidemark_store::Selection;
 
     use super::*;
-    use crate::tables::Tables;
+    use crate::tables::{Tables, UnboundedWriter};
 
     #[test]
     fn a_table_without_a_key_is_a_multiset() {
@@ -140,7 +148,7 @@ mod tests {
                 });
                 writes.push(build_writes(changes.collect()));
             }
-            tables.apply_writes(partition, timestamp, &writes);
+            tables.apply_writes(partition, timestamp, writes, &mut UnboundedWriter).unwrap();
             tables.advance_upper(timestamp + 2);
             let mut actual = [0; 3];
             let count_row = |row: &RowRef, _| actual[row.get_datum(0).as_int().unwrap() as usize] += 1;

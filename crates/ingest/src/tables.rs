@@ -9,14 +9,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidemark_protocol::write::{DELETE, PartitionReads, PartitionWrites, UPSERT};
+use tidemark_protocol::write::{PartitionReads, PartitionWrites};
 use tidemark_repr::hash::HashSet;
-use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Key, KeyPacker, PartitionId, Row, RowBatchBuilder, RowRef, Timestamp, UpdateBatch};
-use tidemark_store::{Change, Partition, Selection};
+use tidemark_repr::memory::{MemoryClass, MemoryPool};
+use tidemark_repr::{Key, PartitionId, Row, RowBatchBuilder, Timestamp, UpdateBatch};
+use tidemark_store::{Columns, Partition, Selection};
 
 use crate::protocol::TableReader;
-use crate::relative_changes::{clear_rows, resolve_changes};
+use crate::table_writer::TableWriter;
 
 /// When the changelog no longer reaches a transaction's read timestamp, a partition with at most
 /// this many rows is compared with its held snapshot. A larger one needs an index for every filter.
@@ -26,10 +26,8 @@ const MAX_COMPARED_ROW_COUNT: usize = 50_000;
 const MAX_LOOKUP_KEY_COUNT: usize = 1024;
 const CHANGELOG_BYTES_PER_KEY: usize = 64;
 
-/// The changes that are applied between two charges, a few quotas of work.
-const SLICE_CHANGE_COUNT: usize = 8192;
-/// Applying a change costs about this many operators, because it misses the cache.
-const CHANGE_COST_FACTOR: usize = 4;
+/// A comparison of two snapshots asks the pool once it has copied this much.
+const UNCHECKED_COPY_BYTES: usize = 1 << 20;
 
 /// The writes of one cut, by partition and in serial order.
 pub type CutWrites = BTreeMap<PartitionId, Vec<PartitionWrites>>;
@@ -64,26 +62,64 @@ impl Table {
 
     /// Returns those of `keys` that may have changed after `timestamp`.
     fn list_changed_keys(&self, keys: &[Key], timestamp: Timestamp) -> Vec<Key> {
-        let changes = (keys.len() > MAX_LOOKUP_KEY_COUNT)
-            .then(|| self.store.get_changes(timestamp, keys.len() * CHANGELOG_BYTES_PER_KEY));
-        let Some(changes) = changes.and_then(Result::ok).filter(|changes| changes.upper == self.store.get_upper())
-        else {
+        let is_short = keys.len() > MAX_LOOKUP_KEY_COUNT
+            && self.store.count_change_bytes_after(timestamp) <= keys.len() * CHANGELOG_BYTES_PER_KEY;
+        let Some(Ok(changes)) = is_short.then(|| self.store.read_changes(timestamp, self.store.get_upper() - 1)) else {
             return keys.to_vec();
         };
-        let rows = changes.batches.iter().flat_map(|batch| &batch.rows);
-        let changed_keys: HashSet<Key> = rows.map(|(row, _)| Key::from_columns(row, &self.key_columns)).collect();
+        let mut changed_keys = HashSet::default();
+        for batch in changes {
+            changed_keys.extend(batch.rows.iter().map(|(row, _)| Key::from_columns(row, &self.key_columns)));
+        }
         keys.iter().filter(|key| changed_keys.contains(*key)).cloned().collect()
     }
 
-    /// Returns the difference between the rows of `selection` at the times `from` and `to`.
+    /// Returns whether the rows of `selection`, which names primary keys, are known to be equal at the times `from` and `to`.
+    fn are_rows_equal(&self, selection: Selection, from: Timestamp, to: Timestamp) -> bool {
+        let (Ok(old_rows), Ok(new_rows)) = (self.store.scan(from, selection.clone()), self.store.scan(to, selection))
+        else {
+            return false;
+        };
+        // Both scans return the rows in nearly the same order, so few of them wait for their match.
+        let (mut scans, mut unmatched_rows, mut byte_counts) = ([old_rows, new_rows], HashSet::default(), [0; 2]);
+        let mut unmatched_bytes = 0;
+        while let Some(index) =
+            (0..2).filter(|index| !scans[*index].is_exhausted()).min_by_key(|index| byte_counts[*index])
+        {
+            let chunk = scans[index].next().unwrap_or_default();
+            byte_counts[index] += chunk.get_byte_size();
+            for (row, _) in &chunk {
+                if unmatched_rows.remove(row) {
+                    unmatched_bytes -= row.as_bytes().len();
+                } else {
+                    unmatched_bytes += row.as_bytes().len();
+                    unmatched_rows.insert(row.to_row());
+                }
+            }
+            if !has_memory_for_copy(unmatched_bytes + scans[0].estimate_copied_bytes()) {
+                return false;
+            }
+        }
+        unmatched_rows.is_empty()
+    }
+
+    /// Returns the difference between the rows of `selection` at the times `from` and `to`, if both fit the memory.
     fn compare_snapshots(&self, selection: &Selection, from: Timestamp, to: Timestamp) -> Option<UpdateBatch> {
         let mut rows = RowBatchBuilder::new();
         for (timestamp, sign) in [(from, -1), (to, 1)] {
-            let visit = |row: &RowRef, count| rows.push(row, sign * count);
-            self.store.read(timestamp, selection, visit).ok()?;
+            for chunk in self.store.scan(timestamp, selection.clone()).ok()? {
+                chunk.iter().for_each(|(row, count)| rows.push(row, sign * count));
+                has_memory_for_copy(rows.get_byte_size()).then_some(())?;
+            }
         }
         Some(UpdateBatch::new(to, rows.finish_consolidated()))
     }
+}
+
+/// Returns whether a validation may double its copies of `byte_count` bytes. Otherwise it reports a conflict.
+fn has_memory_for_copy(byte_count: usize) -> bool {
+    byte_count <= UNCHECKED_COPY_BYTES
+        || MemoryPool::get_current().check_allocation(MemoryClass::Release, byte_count).is_ok()
 }
 
 fn select_keys(columns: &[usize], mut keys: Vec<Key>) -> Selection {
@@ -125,22 +161,33 @@ pub struct BulkWrite {
 /// The partitions of a [`BulkWrite`] that is complete.
 pub struct AppliedBulkWrite(Tables);
 
+/// Runs the slices of each write, and decides what happens between them.
+pub trait SliceScheduler {
+    /// Completes `writer`. After an error, `table` has a part of the cut and must be discarded.
+    fn complete_write(&mut self, partition: PartitionId, table: &mut Table, writer: TableWriter) -> anyhow::Result<()>;
+}
+
+/// Ignores the memory.
+#[cfg(test)]
+pub struct UnboundedWriter;
+
+#[cfg(test)]
+impl SliceScheduler for UnboundedWriter {
+    fn complete_write(&mut self, _: PartitionId, table: &mut Table, mut writer: TableWriter) -> anyhow::Result<()> {
+        while !writer.is_complete() {
+            writer.apply_slice(table);
+        }
+        Ok(())
+    }
+}
+
 impl BulkWrite {
     /// Applies the writes. They become readable after [`Tables::attach_partitions`], when the upper next advances.
-    pub fn apply_writes(mut self) -> AppliedBulkWrite {
-        for (partition, mut writes) in self.writes {
-            // The chunks of a stage are freed as the table grows.
-            while !writes.is_empty() {
-                let mut change_count = 0;
-                let last_index = writes.iter().position(|writes| {
-                    change_count += writes.changes.len();
-                    change_count >= SLICE_CHANGE_COUNT
-                });
-                let next_writes = Vec::from_iter(writes.drain(..=last_index.unwrap_or(writes.len() - 1)));
-                self.tables.apply_writes(partition, self.timestamp, &next_writes);
-            }
+    pub fn apply_writes(mut self, scheduler: &mut impl SliceScheduler) -> anyhow::Result<AppliedBulkWrite> {
+        for (partition, writes) in self.writes {
+            self.tables.apply_writes(partition, self.timestamp, writes, scheduler)?;
         }
-        AppliedBulkWrite(self.tables)
+        Ok(AppliedBulkWrite(self.tables))
     }
 }
 
@@ -164,6 +211,16 @@ impl Tables {
     pub fn estimate_row_bytes(&self, partition: PartitionId, row_count: usize) -> usize {
         let stats = self.tables.get(&partition).map(|table| table.store.get_stats());
         stats.map_or(0, |stats| stats.live_bytes / stats.row_count.max(1) * row_count.min(stats.row_count))
+    }
+
+    /// Lists the columns of the ordered indexes of `partition`.
+    pub fn list_indexes(&self, partition: PartitionId) -> Vec<Columns> {
+        self.tables.get(&partition).map_or_else(Vec::new, |table| table.store.list_indexes())
+    }
+
+    /// Returns the memory of all current rows and their indexes.
+    pub fn count_live_bytes(&self) -> usize {
+        self.tables.values().map(|table| table.store.get_stats().live_bytes).sum()
     }
 
     /// Adds a partition that was loaded from a checkpoint.
@@ -198,14 +255,21 @@ impl Tables {
     }
 
     /// Ends the detachment, and applies the deferred writes.
-    pub fn attach_partitions(&mut self, AppliedBulkWrite(applied): AppliedBulkWrite) {
+    pub fn attach_partitions(
+        &mut self,
+        AppliedBulkWrite(applied): AppliedBulkWrite,
+        scheduler: &mut impl SliceScheduler,
+    ) -> anyhow::Result<()> {
         for (partition, applied_table) in applied.tables {
             let deferred_writes = self.deferred_writes.remove(&partition).expect("the partition is detached");
             // It may have been dropped meanwhile.
             let Some(table) = self.tables.get_mut(&partition) else { continue };
             *table = applied_table;
-            deferred_writes.iter().for_each(|(timestamp, writes)| self.apply_writes(partition, *timestamp, writes));
+            for (timestamp, writes) in deferred_writes {
+                self.apply_writes(partition, timestamp, writes, scheduler)?;
+            }
         }
+        Ok(())
     }
 
     /// Lists the writes that wait for [`Tables::attach_partitions`].
@@ -213,58 +277,23 @@ impl Tables {
         self.deferred_writes.values().flatten().flat_map(|(_, writes)| writes)
     }
 
-    /// Applies all `writes` that the cut at `timestamp` has for `partition`, in order.
-    pub fn apply_writes(&mut self, partition: PartitionId, timestamp: Timestamp, writes: &[PartitionWrites]) {
+    /// Applies all `writes` that the cut at `timestamp` has for `partition`, in order. After an error, the tables must be discarded.
+    pub fn apply_writes(
+        &mut self,
+        partition: PartitionId,
+        timestamp: Timestamp,
+        writes: Vec<PartitionWrites>,
+        scheduler: &mut impl SliceScheduler,
+    ) -> anyhow::Result<()> {
         let Some(first) = writes.first() else {
-            return;
+            return Ok(());
         };
         if let Some(deferred_writes) = self.deferred_writes.get_mut(&partition) {
-            return deferred_writes.push((timestamp, writes.to_vec()));
+            deferred_writes.push((timestamp, writes));
+            return Ok(());
         }
         let table = self.ensure_table(partition, &first.key_columns);
-        let mut min_column_count = usize::MAX;
-        for (row, diff) in writes.iter().flat_map(|writes| &writes.changes).filter(|(_, diff)| *diff != DELETE) {
-            if diff != UPSERT {
-                return writes.iter().for_each(|writes| self.apply_relative_writes(timestamp, writes));
-            }
-            let column_count = row.count_columns();
-            min_column_count = min_column_count.min(column_count);
-            table.max_column_count = table.max_column_count.max(column_count);
-        }
-        // An upsert that was planned before an `ADD COLUMN` must not reset what others have since written to that column.
-        let has_short_rows = min_column_count < table.max_column_count;
-        let entries = || {
-            writes.iter().flat_map(|writes| writes.changes.iter().map(|(row, diff)| (row, diff, &writes.kept_columns)))
-        };
-        let mut packer = KeyPacker::new();
-        let deletes = entries().filter(|(_, diff, _)| *diff == DELETE);
-        let deleted_keys: Vec<Key> = deletes.map(|(row, ..)| packer.pack(row).into()).collect();
-        let mut deleted_keys = deleted_keys.iter();
-        let mut changes = entries().filter_map(|(row, diff, kept_columns)| match diff {
-            DELETE => deleted_keys.next().map(Change::Delete),
-            _ if has_short_rows || !kept_columns.is_empty() => Some(Change::Merge(row, kept_columns)),
-            _ => Some(Change::Upsert(row)),
-        });
-        let change_count: usize = writes.iter().map(|writes| writes.changes.len()).sum();
-        for applied_count in (0..change_count).step_by(SLICE_CHANGE_COUNT) {
-            charge_rows(CHANGE_COST_FACTOR * SLICE_CHANGE_COUNT.min(change_count - applied_count));
-            table.store.apply_upserts(timestamp, changes.by_ref().take(SLICE_CHANGE_COUNT));
-        }
-        table.last_write = timestamp;
-    }
-
-    fn apply_relative_writes(&mut self, timestamp: Timestamp, writes: &PartitionWrites) {
-        let table = self.ensure_table(writes.partition, &writes.key_columns);
-        if writes.may_change_any_row() {
-            table.last_write = timestamp;
-            return clear_rows(&table.store, timestamp);
-        }
-        let changes = resolve_changes(&table.store, writes);
-        self.apply_writes(
-            writes.partition,
-            timestamp,
-            &[PartitionWrites { changes, kept_columns: Vec::new(), ..writes.clone() }],
-        );
+        scheduler.complete_write(partition, table, TableWriter::new(timestamp, writes))
     }
 
     /// Declares the times below `upper` complete in every partition that is not detached.
@@ -302,25 +331,26 @@ impl TableReader for Tables {
             return keys.is_empty();
         };
         let selection = select_keys(&table.key_columns, table.list_changed_keys(keys, timestamp));
-        let old_rows = table.read_rows(timestamp, &selection);
-        old_rows.is_some() && old_rows == table.read_rows(self.upper - 1, &selection)
+        table.are_rows_equal(selection, timestamp, self.upper - 1)
     }
 
-    fn get_changes(&self, reads: &PartitionReads, timestamp: Timestamp) -> Option<Vec<UpdateBatch>> {
+    fn get_changes(&self, reads: &PartitionReads, timestamp: Timestamp) -> Option<impl Iterator<Item = UpdateBatch>> {
         let table = self.tables.get(&reads.partition)?;
-        if let Ok(changes) = table.store.get_changes(timestamp, usize::MAX) {
-            return Some(changes.batches);
+        let (changes, mut differences) = (table.store.read_changes(timestamp, self.upper - 1).ok(), Vec::new());
+        if changes.is_none() {
+            let is_small = table.store.get_stats().row_count <= MAX_COMPARED_ROW_COUNT;
+            for selection in list_filter_lookups(reads).or_else(|| is_small.then(|| vec![Selection::All]))? {
+                differences.push(table.compare_snapshots(&selection, timestamp, self.upper - 1)?);
+            }
         }
-        let is_small = table.store.get_stats().row_count <= MAX_COMPARED_ROW_COUNT;
-        let selections = list_filter_lookups(reads).or_else(|| is_small.then(|| vec![Selection::All]))?;
-        selections.iter().map(|selection| table.compare_snapshots(selection, timestamp, self.upper - 1)).collect()
+        Some(changes.into_iter().flatten().chain(differences))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use tidemark_expr::{Mfp, ScalarExpr};
-    use tidemark_protocol::write::UPSERT;
+    use tidemark_protocol::write::{DELETE, UPSERT};
     use tidemark_repr::{CollectionId, Datum};
 
     use super::*;
@@ -334,11 +364,14 @@ mod tests {
     /// A row of one column is a delete.
     fn apply_rows(tables: &mut Tables, timestamp: Timestamp, rows: &[&[i64]]) {
         let changes = rows.iter().map(|row| (pack_row(row), if row.len() == 1 { DELETE } else { UPSERT })).collect();
-        tables.apply_writes(
-            PARTITION,
-            timestamp,
-            &[PartitionWrites { partition: PARTITION, key_columns: vec![0], changes, kept_columns: Vec::new() }],
-        );
+        tables
+            .apply_writes(
+                PARTITION,
+                timestamp,
+                vec![PartitionWrites { partition: PARTITION, key_columns: vec![0], changes, kept_columns: Vec::new() }],
+                &mut UnboundedWriter,
+            )
+            .unwrap();
         tables.advance_upper(timestamp + 2);
     }
 
@@ -371,7 +404,7 @@ mod tests {
                 indexes,
                 ..PartitionReads::new(PARTITION)
             };
-            Some(tables.get_changes(&reads, 11)?.iter().map(|batch| batch.rows.len()).sum::<usize>())
+            Some(tables.get_changes(&reads, 11)?.map(|batch| batch.rows.len()).sum::<usize>())
         };
         assert_eq!([4, 5, 6].map(|value| count_changes(value, vec![vec![1]])), [Some(0), Some(1), Some(1)]);
         assert_eq!(count_changes(4, Vec::new()), None);

@@ -1,10 +1,10 @@
 //! Starts and stops log replicas as the metadata assigns them, and routes writes to them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidemark_catalog::Item;
 use tidemark_catalog::metadata::{LogDescriptor, Metadata};
 use tidemark_client::{ControlClient, NodeContext};
@@ -12,9 +12,9 @@ use tidemark_consensus::{GroupConfig, GroupId, GroupOptions, IncarnationSource, 
 use tidemark_dataplane::PartitionHost;
 use tidemark_protocol::control::{LogStatus, Report};
 use tidemark_protocol::write::{LogAdminRequest, LogReplicaStatus, MAX_SUBMISSION_BYTES, WriteRequest, WriteResponse};
-use tidemark_repr::memory::MemoryPart;
+use tidemark_repr::memory::{MemoryPart, MemoryPool};
 use tidemark_repr::{LogId, LogPosition, PartitionId, Timestamp};
-use tidemark_runtime::{Service, serve_requests};
+use tidemark_runtime::{Service, fs, serve_requests};
 use tidemark_timeline::CutHistory;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
@@ -24,12 +24,15 @@ use crate::closed_replicas::follow_closed_replicas;
 use crate::frontiers::FrontierReporter;
 use crate::load::report_loads;
 use crate::memory_grants::MemoryGrants;
-use crate::replica::{ReplicaHandle, is_memory_failure};
+use crate::replica::{ReplicaHandle, RowPeaks, is_memory_failure};
+use crate::sequential_recovery::{RecoveryState, SequentialRecovery};
 
 /// The pause before a log is opened again after an error of its disk. Each attempt logs an error.
 const OPEN_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
 /// The same after a replica has not fitted the memory. Each attempt delays the writes of the other logs.
 const MEMORY_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(15);
+/// The memory of a worker without rows, with the buffers of a replay.
+const BASE_MEMORY_BYTES: u64 = 64 << 20;
 
 /// What the replicas of one worker share.
 pub struct WorkerContext {
@@ -43,6 +46,8 @@ pub struct WorkerContext {
     pub frontiers: FrontierReporter,
     /// Admits writes by the memory of their replicas.
     pub(crate) memory_grants: Arc<MemoryGrants>,
+    /// The memory that a restart would need for each log.
+    pub(crate) row_peaks: RowPeaks,
     /// One permit for each byte of the writes that may wait for memory.
     pub delayed_write_bytes: Arc<Semaphore>,
     /// Receives the errors that stop the worker.
@@ -67,6 +72,9 @@ struct Worker {
     restarted_logs: RwLock<BTreeSet<LogId>>,
     /// When each replica that has not fitted the memory may start again.
     retry_times: RwLock<BTreeMap<LogId, Instant>>,
+    /// The memory that each of those replicas needs at most.
+    missing_bytes: Mutex<BTreeMap<LogId, u64>>,
+    recovery: Mutex<SequentialRecovery>,
 }
 
 /// Runs the worker until a replica violates an invariant or another process supersedes it.
@@ -94,6 +102,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         delayed_write_bytes: Arc::new(Semaphore::new(
             MemoryPart::DelayedWrites.bound_bytes(config.max_queued_write_bytes),
         )),
+        row_peaks: RowPeaks::default(),
         config,
         control,
         host,
@@ -112,6 +121,8 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         preexisting_logs,
         restarted_logs: RwLock::default(),
         retry_times: RwLock::default(),
+        missing_bytes: Mutex::default(),
+        recovery: Mutex::default(),
     });
     let (router, administered) = (worker.clone(), worker.clone());
     let handle_admin_request = move |request| std::future::ready(administered.handle_admin_request(&request));
@@ -135,6 +146,12 @@ pub fn list_tables(metadata: &Metadata, log: LogId) -> impl Iterator<Item = (Par
         let mut partitions = metadata.list_partitions(item.id);
         Some((partitions.find(|&partition| metadata.get_log(partition) == Some(log))?, item.as_ref()))
     })
+}
+
+/// Returns the size of the readable files in `directory`. Blocks.
+fn count_file_bytes(directory: &Path) -> u64 {
+    let paths = fs::list_directory(directory).unwrap_or_default();
+    paths.iter().filter_map(|path| fs::File::open(path).ok()?.get_length().ok()).sum()
 }
 
 /// Returns whether the disk has failed an operation. Other errors refuse the contents of the files.
@@ -200,11 +217,66 @@ impl Worker {
 
     async fn close_failed_replica(&self, log: LogId, error: &anyhow::Error) {
         self.restarted_logs.write().insert(log);
+        let state = self.replicas.read().get(&log).map(ReplicaHandle::get_recovery_state);
+        state.into_iter().for_each(|state| self.recovery.lock().record_failure(log, state, is_memory_failure(error)));
+        let mut message = format!("{error:#}");
         if is_memory_failure(error) {
             self.retry_times.write().insert(log, Instant::now() + MEMORY_RETRY_INTERVAL);
+            message +=
+                &format!("; the replica needs up to --memory-limit-bytes={}", self.estimate_limit_bytes(log).await);
         }
-        self.record_storage_error(log, format!("{error:#}"));
+        self.record_storage_error(log, message);
         self.stop_replica(log).await;
+    }
+
+    /// Estimates the limit under which all replicas fit, after that of `failed_log` has not. For one that does not serve, it
+    /// takes all its files for current rows.
+    async fn estimate_limit_bytes(&self, failed_log: LogId) -> u64 {
+        let is_loading =
+            |replica: &ReplicaHandle| matches!(replica.get_recovery_state(), RecoveryState::Loading { .. });
+        let logs = Vec::from_iter(
+            self.replicas
+                .read()
+                .iter()
+                .filter(|(log, replica)| **log == failed_log || is_loading(replica))
+                .map(|(log, _)| *log),
+        );
+        let mut loading_bytes = 0;
+        for log in logs {
+            let directory = self.log_directory.join(log.to_string());
+            let file_bytes =
+                tidemark_runtime::task::spawn_blocking(move || count_file_bytes(&directory)).await.unwrap_or(0);
+            let byte_count =
+                self.replicas.read().get(&log).map_or(0, |replica| replica.estimate_memory_bytes(file_bytes));
+            match log == failed_log {
+                true => drop(self.missing_bytes.lock().insert(log, byte_count)),
+                false => loading_bytes += byte_count,
+            }
+        }
+        let (mut missing_bytes, errors) = (self.missing_bytes.lock(), self.storage_errors.read());
+        missing_bytes.retain(|log, _| *log == failed_log || errors.contains_key(log));
+        let served_bytes: usize = self.context.host.list_statuses().iter().map(|status| status.live_bytes).sum();
+        let row_bytes = served_bytes as u64 + loading_bytes + missing_bytes.values().sum::<u64>();
+        // The rows have not fitted, so the files can lack some that a peer has.
+        let row_bytes = row_bytes.max(MemoryPool::get_current().get_limit_bytes() as u64);
+        (row_bytes + row_bytes / 4 + BASE_MEMORY_BYTES).next_multiple_of(1 << 20)
+    }
+
+    /// Stops the replicas that must yield their memory to the recovery of another one, which it returns.
+    async fn enforce_exclusive_recovery(&self, assigned: &BTreeSet<LogId>) -> Option<LogId> {
+        let states = self.replicas.read().iter().map(|(log, replica)| (*log, replica.get_recovery_state())).collect();
+        let exclusive_log = self.recovery.lock().choose_exclusive_log(assigned, &states)?;
+        // The logs whose turn has ended start with the others.
+        self.retry_times.write().clear();
+        for log in states.into_keys().filter(|log| *log != exclusive_log) {
+            self.restarted_logs.write().insert(log);
+            self.record_storage_error(
+                log,
+                format!("the replica yields its memory to the recovery of log {exclusive_log}"),
+            );
+            self.stop_replica(log).await;
+        }
+        Some(exclusive_log)
     }
 
     fn record_storage_error(&self, log: LogId, error: String) {
@@ -241,7 +313,9 @@ impl Worker {
         let partitions = assigned.keys().map(|&&log| (log, list_partitions(log))).collect();
         self.context.frontiers.set_partitions(metadata.version, partitions);
         self.retry_times.write().retain(|_, retry_time| Instant::now() < *retry_time);
+        let exclusive_log = self.enforce_exclusive_recovery(&assigned.keys().map(|log| **log).collect()).await;
         let missing = assigned.into_iter().filter(|(log, _)| !self.replicas.read().contains_key(log));
+        let missing = missing.filter(|(log, _)| exclusive_log.is_none_or(|exclusive_log| exclusive_log == **log));
         let missing = missing.filter(|(log, _)| !self.retry_times.read().contains_key(log));
         let starts: Vec<_> = missing.map(|(&log, descriptor)| self.start_replica(log, descriptor)).collect();
         let results = futures::future::join_all(starts).await;

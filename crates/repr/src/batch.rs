@@ -74,6 +74,13 @@ impl RowBatch {
         self.bytes = self.bytes.slice(byte_size..);
     }
 
+    /// Removes the first `entry_count` entries, which must exist.
+    pub fn skip_entries(&mut self, entry_count: usize) {
+        let mut entries = self.iter();
+        entries.by_ref().take(entry_count).for_each(drop);
+        self.skip_prefix(entry_count, self.bytes.len() - entries.0.len());
+    }
+
     pub(crate) fn as_bytes(&self) -> &[u8] {
         &self.bytes
     }

@@ -49,6 +49,7 @@
 mod cell_heap;
 mod chain_shortcuts;
 mod change_block;
+mod change_reader;
 mod changelog;
 mod current_rows;
 mod cursor;
@@ -64,6 +65,7 @@ mod row_key;
 mod scan;
 mod selection;
 mod slot_table;
+mod sort_window;
 mod table;
 mod undo_log;
 mod update_pairs;
@@ -71,8 +73,10 @@ mod upper;
 mod version;
 mod version_page;
 
+pub use change_reader::ChangeReader;
 pub use lookup::prefetch_lookups;
-pub use partition::{Change, Changes, Laziness, Partition, PartitionStats, ReadError};
+pub use ordered_index::INDEX_ITEM_BYTES;
+pub use partition::{AppliedSlice, Change, Changes, Laziness, Partition, PartitionStats, ReadError};
 pub use pinned_versions::SnapshotBytes;
 pub use scan::Scan;
 pub use selection::{Columns, KeyRange, ScanOrder, Selection};

@@ -16,6 +16,8 @@ use crate::pinned_versions::PinnedVersions;
 use crate::selection::{Columns, extract_key, inspect_key};
 use crate::version::{Sequence, Slot, Version};
 
+/// The memory of an item of an ordered index without its key, in a node that is not full.
+pub const INDEX_ITEM_BYTES: usize = 32;
 /// The columns of an index. A cursor's clone keeps the index from being dropped.
 pub(crate) type IndexHandle = Arc<[usize]>;
 

@@ -13,6 +13,7 @@ use tidemark_repr::{
 
 use crate::Retention;
 use crate::change_block::ChangeBlock;
+use crate::change_reader::ChangeReader;
 use crate::changelog::{Changelog, ChangelogEntry, copy_entry, create_entry};
 use crate::cursor::{Cursor, ReadStep, STEP_BYTES};
 use crate::error_history::ErrorHistory;
@@ -77,6 +78,8 @@ pub struct PartitionStats {
     pub index_item_count: usize,
     /// The memory of the changelog before its compression.
     pub changelog_bytes: usize,
+    /// The part of `changelog_bytes` that compression has freed.
+    pub compression_savings_bytes: usize,
 }
 
 impl PartitionStats {
@@ -119,6 +122,15 @@ pub struct Partition {
     compaction_lock: Mutex<()>,
     row_memory: MemoryAccount,
     changelog_memory: MemoryAccount,
+}
+
+/// What [`Partition::apply_slice`] has applied.
+#[derive(Clone, Copy, Debug)]
+pub struct AppliedSlice {
+    /// The number of changes, from the first one.
+    pub change_count: usize,
+    /// About the memory of their old and new rows, with the most that ordered indexes can copy of them.
+    pub byte_count: usize,
 }
 
 impl Partition {
@@ -190,13 +202,14 @@ impl Partition {
     /// Returns the partition's size.
     pub fn get_stats(&self) -> PartitionStats {
         let state = self.state.read();
-        let deleted_bytes = state.table.get_deleted_bytes();
+        let (deleted_bytes, changelog_bytes) = (state.table.get_deleted_bytes(), state.changelog.get_byte_count());
         PartitionStats {
             row_count: state.table.rows.get_slots().get_live_count(),
             live_bytes: self.row_memory.get_bytes().saturating_sub(deleted_bytes),
             version_bytes: state.table.get_superseded_bytes() + deleted_bytes,
             index_item_count: state.table.count_index_items(),
-            changelog_bytes: state.changelog.get_byte_count(),
+            changelog_bytes,
+            compression_savings_bytes: changelog_bytes.saturating_sub(self.changelog_memory.get_bytes()),
         }
     }
 
@@ -260,9 +273,14 @@ impl Partition {
             }
             table.rows.key.hash_row_key(update.row)
         };
-        let apply = |table: &mut Table, hash, PairedDiff { row, diff, replacement }: PairedDiff<'_>| match replacement {
-            Some(new_row) => table.apply_replacement(hash, row, new_row, -diff),
-            None => table.apply_diff(hash, row, diff),
+        let apply_diff =
+            |table: &mut Table, hash, PairedDiff { row, diff, replacement }: PairedDiff<'_>| match replacement {
+                Some(new_row) => table.apply_replacement(hash, row, new_row, -diff),
+                None => table.apply_diff(hash, row, diff),
+            };
+        let apply = |table: &mut Table, hash, update| {
+            apply_diff(table, hash, update);
+            true
         };
         // Retractions come first, so that an update reuses the entry of its key.
         let mut has_insertions = false;
@@ -286,37 +304,50 @@ impl Partition {
     ///
     /// If `timestamp` is below the upper or below that of an earlier write.
     pub fn apply_upserts<'a>(&self, timestamp: Timestamp, changes: impl IntoIterator<Item = Change<'a>>) {
+        self.apply_slice(timestamp, changes, usize::MAX);
+    }
+
+    /// Like [`Partition::apply_upserts`], but stops after the change with which [`AppliedSlice::byte_count`] reaches `limit_bytes`.
+    pub fn apply_slice<'a>(
+        &self,
+        timestamp: Timestamp,
+        changes: impl IntoIterator<Item = Change<'a>>,
+        limit_bytes: usize,
+    ) -> AppliedSlice {
         let mut state = self.begin_write(timestamp);
         let _scope = self.row_memory.enter();
         let hash_key = |table: &Table, change| match change {
             Change::Upsert(row) | Change::Merge(row, _) => table.rows.key.hash_row_key(row),
             Change::Delete(key) => table.rows.key.hash_bytes(key),
         };
-        let (mut diff_bytes, mut packer) = (0, RowPacker::new());
-        apply_in_chunks(&mut state, changes.into_iter(), hash_key, |table, hash, change| match change {
-            Change::Upsert(row) => {
-                diff_bytes += 2 * row.as_bytes().len();
-                table.upsert_row(hash, row);
+        let (mut slice, mut packer) = (AppliedSlice { change_count: 0, byte_count: 0 }, RowPacker::new());
+        apply_in_chunks(&mut state, changes.into_iter(), hash_key, |table, hash, change| {
+            match change {
+                Change::Upsert(row) => table.upsert_row(hash, row),
+                Change::Merge(row, kept_columns) => {
+                    let old_row = table.get_latest_row(hash, row);
+                    let row = old_row.map_or(row, |old_row| packer.merge_upsert(row, old_row, kept_columns));
+                    table.upsert_row(hash, row);
+                }
+                Change::Delete(key) => table.delete_key(hash, key),
             }
-            Change::Merge(row, kept_columns) => {
-                let row = table
-                    .get_latest_row(hash, row)
-                    .map_or(row, |old_row| packer.merge_upsert(row, old_row, kept_columns));
-                diff_bytes += 2 * row.as_bytes().len();
-                table.upsert_row(hash, row);
-            }
-            Change::Delete(key) => table.delete_key(hash, key),
+            slice.change_count += 1;
+            slice.byte_count = table.unsealed_bytes * (1 + table.indexes.len());
+            slice.byte_count < limit_bytes
         });
         if timestamp == self.as_of {
-            return seal_changes(&mut state, None);
+            seal_changes(&mut state, None);
+            return slice;
         }
-        let mut diffs = self.changelog_memory.charge_allocations(|| RowBatchBuilder::with_capacity(diff_bytes.max(1)));
+        let diff_bytes = state.table.unsealed_bytes.max(1);
+        let mut diffs = self.changelog_memory.charge_allocations(|| RowBatchBuilder::with_capacity(diff_bytes));
         seal_changes(&mut state, Some(&mut diffs));
         if !diffs.is_empty() {
             let copy_diffs = || UpdateBatch::new(timestamp, diffs.to_batch());
             let entry = RwLockWriteGuard::unlocked(&mut state, || create_entry(&self.changelog_memory, copy_diffs));
             self.record_entry(&mut state, entry);
         }
+        slice
     }
 
     /// Declares the times below `upper` complete. A lower value than the current one has no effect.
@@ -497,12 +528,25 @@ impl Partition {
 
     /// Like [`Partition::compact`], but keeps some history for longer. That trades memory for time, and changes no answer.
     pub fn compact_lazily(&self, target: &Retention, laziness: Laziness) {
+        self.compact_below(target, laziness, || self.get_upper());
+    }
+
+    /// Returns the changes at `timestamp`, which is being written, and frees all history through that time, apart from the versions
+    /// that running scans see. Nothing is readable until it is complete. Only the writer may call it, and may then continue.
+    pub fn take_open_changes(&self, timestamp: Timestamp) -> ChangeReader {
+        let changes = ChangeReader::new(&self.state.read().changelog, timestamp - 1, timestamp);
+        let target = Retention { since: timestamp, index_since: timestamp, snapshots: Vec::new() };
+        self.compact_below(&target, Laziness::default(), || timestamp + 1);
+        changes
+    }
+
+    fn compact_below(&self, target: &Retention, laziness: Laziness, get_upper: impl FnOnce() -> Timestamp) {
         let _exclusive = self.compaction_lock.lock();
         let mut state = self.state.write();
         let State { retention, errors, changelog, .. } = &mut *state;
         let last_kept = laziness.reviewed_snapshot_count.and_then(|count| retention.snapshots.iter().nth_back(count));
         let reviewed_from = last_kept.map_or(0, |time| time + 1);
-        retention.advance(target, self.get_upper(), reviewed_from);
+        retention.advance(target, get_upper(), reviewed_from);
         let index_since = retention.index_since;
         errors.compact(index_since, &retention.snapshots);
         let mut snapshots = retention.get_snapshots_from(reviewed_from).to_vec();
@@ -536,6 +580,11 @@ impl Partition {
         }
         drop(state);
         drop(dropped);
+    }
+
+    /// Lists the columns of all ordered indexes. A write adds its rows to the incomplete ones too.
+    pub fn list_indexes(&self) -> Vec<Columns> {
+        self.state.read().table.indexes.iter().map(|index| Columns::from_slice(&index.columns)).collect()
     }
 
     /// Lists the columns of the indexes that [`Partition::build_indexes`] has not completed.
@@ -579,12 +628,12 @@ fn seal_changes(state: &mut RwLockWriteGuard<'_, State>, mut diffs: Option<&mut 
     }
 }
 
-/// Applies each item to the table. Each chunk is prefetched first, and followed by waiting readers.
+/// Applies each item to the table, until `apply` returns false. Each chunk is prefetched first, and followed by waiting readers.
 fn apply_in_chunks<T: Copy>(
     state: &mut RwLockWriteGuard<'_, State>,
     mut items: impl Iterator<Item = T>,
     hash_key: impl Fn(&Table, T) -> u64,
-    mut apply: impl FnMut(&mut Table, u64, T),
+    mut apply: impl FnMut(&mut Table, u64, T) -> bool,
 ) {
     let mut chunk = SmallVec::<[(u64, T); WRITE_CHUNK_ENTRY_COUNT]>::new();
     loop {
@@ -596,8 +645,7 @@ fn apply_in_chunks<T: Copy>(
         }
         let is_last = chunk.len() < WRITE_CHUNK_ENTRY_COUNT;
         chunk.iter().for_each(|(hash, _)| rows.prefetch_candidate(*hash));
-        chunk.drain(..).for_each(|(hash, item)| apply(&mut state.table, hash, item));
-        if is_last {
+        if !chunk.drain(..).all(|(hash, item)| apply(&mut state.table, hash, item)) || is_last {
             return;
         }
         RwLockWriteGuard::bump(state);

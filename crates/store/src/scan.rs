@@ -4,13 +4,15 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::{Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, Timestamp, UpdateBatch};
+use tidemark_repr::memory::{MemoryClass, MemoryPool};
+use tidemark_repr::{Diff, Key, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, Timestamp, UpdateBatch};
 
 use crate::change_block::{ChangeBlock, hash_key};
 use crate::cursor::{Cursor, ReadStep, STEP_BYTES};
 use crate::error_history::add_error;
 use crate::partition::{Partition, ReadError};
 use crate::selection::{ScanOrder, Selection, extract_key};
+use crate::sort_window::{SortWindow, SortedRow, measure_copy};
 use crate::version::Sequence;
 
 /// The entries that [`Iterator::next`] examines under one acquisition of the read lock.
@@ -19,6 +21,8 @@ const CHUNK_ENTRY_COUNT: usize = 512;
 const CHUNK_HASH_COUNT: usize = 1 << 16;
 /// Visiting a batch costs as much as comparing this many hashes.
 const BATCH_COST_HASH_COUNT: usize = 256;
+/// A scan that has copied less does not ask the pool.
+const UNCHECKED_COPY_BYTES: usize = 1 << 20;
 
 /// A read in progress. It yields chunks of `(row, multiplicity)`, some of them empty, in which each
 /// row appears once.
@@ -41,10 +45,17 @@ pub struct Scan<P: Deref<Target = Partition> = Arc<Partition>> {
     corrections: HashMap<Row, Diff>,
     /// `None` once the index is exhausted.
     cursor: Option<Cursor>,
-    /// Whether the order is requested and not provided by the cursor.
-    needs_sort: bool,
+    /// It exists if the order is requested and not provided by the cursor.
+    sort_window: Option<Box<SortWindow>>,
     /// Rows that are returned after the index is exhausted, from the back.
-    deferred_rows: Vec<(Key, Row, Diff)>,
+    deferred_rows: Vec<SortedRow>,
+    /// The memory of `corrections` and `deferred_rows`.
+    copied_bytes: usize,
+}
+
+fn create_sort_window(selection: &Selection) -> Option<Box<SortWindow>> {
+    let order = selection.get_order();
+    (order != ScanOrder::Any).then(|| Box::new(SortWindow::new(order == ScanOrder::Descending)))
 }
 
 impl<P: Deref<Target = Partition>> Scan<P> {
@@ -76,7 +87,8 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             timestamp,
             index_timestamp,
             horizon,
-            needs_sort: selection.get_order() != ScanOrder::Any && !is_cursor_ordered,
+            sort_window: if is_cursor_ordered { None } else { create_sort_window(&selection) },
+            copied_bytes: 0,
             selection,
             errors: errors.into_iter().collect(),
             undo_blocks,
@@ -101,6 +113,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             undo_blocks: self.undo_blocks.clone(),
             corrections: self.corrections.clone(),
             cursor: Some(Cursor::new(&state.table, &self.selection)),
+            sort_window: self.sort_window.as_ref().and_then(|_| create_sort_window(&self.selection)),
             deferred_rows: Vec::new(),
             ..*self
         }
@@ -114,9 +127,9 @@ impl<P: Deref<Target = Partition>> Scan<P> {
     /// Adds `sign` times the selected rows and the errors of `batch` to the result, which no chunk may have been read
     /// of. This extends a scan to times whose changes are outside the partition.
     pub fn add_changes(&mut self, batch: &UpdateBatch, sign: Diff) {
-        self.needs_sort = self.selection.get_order() != ScanOrder::Any;
+        self.sort_window = create_sort_window(&self.selection);
         for (row, diff) in &batch.rows {
-            add_correction(&mut self.corrections, &self.selection, row, sign * diff);
+            add_correction(&mut self.corrections, &mut self.copied_bytes, &self.selection, row, sign * diff);
         }
         if !batch.errors.is_empty() {
             self.errors.extend(batch.errors.iter().map(|(error, diff)| (error.clone(), sign * diff)));
@@ -152,19 +165,30 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         self.cursor.as_ref().is_some_and(Cursor::is_sequential)
     }
 
-    /// Estimates the size of the rows that the scan has copied to sort or to correct them, from a sample.
+    /// Estimates the memory of the rows that the scan has copied to sort or to correct them, with the next batch that it will copy whole.
     pub fn estimate_copied_bytes(&self) -> usize {
-        const SAMPLE_ROW_COUNT: usize = 64;
-        let step = self.deferred_rows.len() / SAMPLE_ROW_COUNT + 1;
-        let deferred_rows = self.deferred_rows.iter().step_by(step).map(|(_, row, _)| row);
-        let sample = deferred_rows.chain(self.corrections.keys().take(SAMPLE_ROW_COUNT));
-        let mean_bytes = sample.clone().map(Row::get_heap_size).sum::<usize>() / sample.count().max(1);
-        (self.deferred_rows.len() + self.corrections.len()) * (size_of::<(Key, Row, Diff)>() + mean_bytes)
+        let next_block = self.undo_blocks.last().filter(|_| self.selection == Selection::All);
+        let next_bytes =
+            next_block.map_or(0, |block| block.get_batch_bytes() + block.get_row_count() * size_of::<SortedRow>());
+        self.copied_bytes + next_bytes + self.sort_window.as_ref().map_or(0, |window| window.get_byte_count())
+    }
+
+    /// Fails with 53200 if the node has no memory for the copies of the next chunk. Their table grows in large increments.
+    pub fn check_memory(&self) -> SqlResult<()> {
+        let byte_count = self.estimate_copied_bytes();
+        if byte_count <= UNCHECKED_COPY_BYTES || (self.undo_blocks.is_empty() && self.sort_window.is_none()) {
+            return Ok(());
+        }
+        MemoryPool::get_current().check_allocation(MemoryClass::Query, byte_count - self.copied_bytes / 2)
+    }
+
+    fn needs_pass(&self) -> bool {
+        self.sort_window.as_ref().is_some_and(|window| window.needs_pass())
     }
 
     /// Returns whether every row has been returned.
     pub fn is_exhausted(&self) -> bool {
-        self.cursor.is_none() && self.deferred_rows.is_empty()
+        self.cursor.is_none() && self.deferred_rows.is_empty() && !self.needs_pass()
     }
 
     /// Returns the next chunk, which comes from at most `entry_limit` entries and has about 256 KiB at most, or `None` at the end.
@@ -176,33 +200,46 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             self.undo_blocks.split_off(remaining_count).iter().for_each(|block| self.undo_block(block));
         } else if self.cursor.is_some() {
             self.read_index(entry_limit.div_ceil(self.entry_cost), &mut rows);
-        } else if self.deferred_rows.is_empty() {
-            return None;
+        } else if !self.deferred_rows.is_empty() {
+            while rows.len() < entry_limit
+                && rows.get_byte_size() < STEP_BYTES
+                && let Some((_, row, count)) = self.deferred_rows.pop()
+            {
+                self.copied_bytes -= measure_copy(&row);
+                rows.push(&row, count);
+            }
+        } else if self.needs_pass() {
+            self.deferred_rows = Vec::new();
+            self.cursor = Some(Cursor::new(&self.partition.state.read().table, &self.selection));
         } else {
-            let start = self.deferred_rows.len().saturating_sub(entry_limit);
-            self.deferred_rows.drain(start..).rev().for_each(|(_, row, count)| rows.push(&row, count));
+            return None;
         }
         Some(rows.finish())
     }
 
     fn undo_block(&mut self, block: &ChangeBlock) {
-        let Self { selection, corrections, .. } = self;
+        let Self { selection, corrections, copied_bytes, .. } = self;
         let key = self.key_hash.map(|hash| (selection.get_columns(), hash));
-        let undo_update = |row: &RowRef, diff: Diff| add_correction(corrections, selection, row, -diff);
+        let undo_update = |row: &RowRef, diff: Diff| add_correction(corrections, copied_bytes, selection, row, -diff);
         block.visit_rows(self.timestamp + 1..=self.index_timestamp, key, undo_update);
     }
 
     fn read_index(&mut self, entry_budget: usize, rows: &mut RowBatchBuilder) {
-        let Self { selection, corrections, deferred_rows, needs_sort, cursor: Some(cursor), .. } = self else {
+        let Self { selection, corrections, copied_bytes, sort_window, cursor: Some(cursor), .. } = self else {
             return;
         };
         let visit = |row: &RowRef, mut count: Diff| {
-            if !corrections.is_empty() {
-                count += corrections.remove(row).unwrap_or(0);
+            // Each pass needs all corrections, and adds them at its end.
+            if let Some(window) = sort_window {
+                return window.push_row(extract_key(row, selection.get_columns()), row, count);
             }
-            if count != 0 && *needs_sort {
-                deferred_rows.push((extract_key(row, selection.get_columns()), row.to_owned(), count));
-            } else if count != 0 {
+            if !corrections.is_empty()
+                && let Some(correction) = corrections.remove(row)
+            {
+                *copied_bytes -= measure_copy(row);
+                count += correction;
+            }
+            if count != 0 {
                 rows.push(row, count);
             }
         };
@@ -211,6 +248,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             ReadStep { table: &state.table, horizon: self.horizon, entry_budget, byte_budget: STEP_BYTES, visit };
         let is_exhausted = cursor.advance(selection, &mut step);
         drop(state);
+        self.sort_window.iter_mut().for_each(|window| window.enforce_limit());
         if is_exhausted {
             self.cursor = None;
             self.prepare_deferred_rows();
@@ -219,14 +257,20 @@ impl<P: Deref<Target = Partition>> Scan<P> {
 
     /// Adds the rows that exist at the requested time but not in the index, and sorts if needed.
     fn prepare_deferred_rows(&mut self) {
-        let columns = self.selection.get_columns();
-        let removed_rows = std::mem::take(&mut self.corrections).into_iter().filter(|(_, count)| *count != 0);
-        self.deferred_rows.extend(removed_rows.map(|(row, count)| (extract_key(&row, columns), row, count)));
-        match self.selection.get_order() {
-            ScanOrder::Any => {}
-            ScanOrder::Ascending => self.deferred_rows.sort_unstable_by(|left, right| right.0.cmp(&left.0)),
-            ScanOrder::Descending => self.deferred_rows.sort_unstable_by(|left, right| left.0.cmp(&right.0)),
+        let Some(window) = &mut self.sort_window else {
+            let corrections = std::mem::take(&mut self.corrections).into_iter();
+            self.deferred_rows = corrections.map(|(row, count)| (Key::default(), row, count)).collect();
+            return;
+        };
+        for (row, count) in &self.corrections {
+            window.push_row(extract_key(row, self.selection.get_columns()), row, *count);
+            window.enforce_limit();
         }
+        self.deferred_rows = window.finish_pass();
+        if !window.needs_pass() {
+            (self.corrections, self.copied_bytes) = Default::default();
+        }
+        self.copied_bytes += self.deferred_rows.iter().map(|(_, row, _)| measure_copy(row)).sum::<usize>();
     }
 }
 
@@ -237,12 +281,25 @@ impl Partition {
     }
 }
 
-fn add_correction(corrections: &mut HashMap<Row, Diff>, selection: &Selection, row: &RowRef, diff: Diff) {
-    if selection.matches_row(row) {
+/// No correction is zero.
+fn add_correction(
+    corrections: &mut HashMap<Row, Diff>,
+    byte_count: &mut usize,
+    selection: &Selection,
+    row: &RowRef,
+    diff: Diff,
+) {
+    if diff != 0 && selection.matches_row(row) {
         match corrections.get_mut(row) {
-            Some(correction) if *correction == -diff => drop(corrections.remove(row)),
+            Some(correction) if *correction == -diff => {
+                corrections.remove(row);
+                *byte_count -= measure_copy(row);
+            }
             Some(correction) => *correction += diff,
-            None => drop(corrections.insert(row.to_owned(), diff)),
+            None => {
+                corrections.insert(row.to_owned(), diff);
+                *byte_count += measure_copy(row);
+            }
         }
     }
 }

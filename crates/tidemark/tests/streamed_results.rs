@@ -195,8 +195,8 @@ async fn idle_cursors_share_a_limit_on_the_rows_that_a_worker_copies() {
         query_rows(&client, sql).await;
     }
     let timestamp = query_integer(&client, "SELECT mz_now()").await;
-    query_rows(&client, "UPDATE notes SET due = 0 WHERE id = 1").await;
-    // Once the index is compacted past `timestamp`, each scan sorts a copy of 20 MB.
+    query_rows(&client, "UPDATE notes SET due = 0 WHERE id <= 1000").await;
+    // Once the index is compacted past `timestamp`, each scan keeps a copy of the 20 MB of changes that it undoes.
     let query = format!("SELECT * FROM notes ORDER BY due AS OF {timestamp}");
     let declarations: String = (0..80).map(|index| format!("DECLARE c{index} CURSOR FOR {query};")).collect();
     let start = Instant::now();

@@ -92,15 +92,15 @@ impl CostModel<'_> {
 
     /// Estimates a replica of `log` on `target`, which is copied from one of `sources` or else read from its disk.
     pub(crate) fn estimate_log_replica(&self, log: LogId, sources: &[NodeId], target: NodeId) -> Demands {
-        let (mut demands, mut live_bytes, mut history_bytes) = (Demands::new(), 0, 0);
         let tables = self.metadata.catalog.list_stored_items().filter(|item| item.as_table().is_some());
+        let (mut demands, mut live_bytes) = (Demands::new(), 0);
         let partitions = tables.flat_map(|table| self.metadata.list_partitions(table.id));
         for partition in partitions.filter(|partition| self.metadata.get_log(*partition) == Some(log)) {
-            let size = self.loads.get_size(self.metadata, partition);
-            (live_bytes, history_bytes) = (live_bytes + size.live_bytes, history_bytes + size.history_bytes);
+            live_bytes += self.loads.get_size(self.metadata, partition).live_bytes;
         }
         self.add_sources(&mut demands, sources, 0, live_bytes);
-        let memory_bytes = live_bytes * LOG_MEMORY_PERCENT / 100 + history_bytes;
+        // History needs no memory: a checkpoint has no old versions, and its changes go to disk if they do not fit.
+        let memory_bytes = live_bytes * LOG_MEMORY_PERCENT / 100;
         *demands.entry(target).or_default() += Demand { memory_bytes, ..estimate_target(live_bytes) };
         demands
     }

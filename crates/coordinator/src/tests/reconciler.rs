@@ -312,6 +312,24 @@ fn a_log_is_replaced_only_on_a_worker_with_memory_for_it() {
 }
 
 #[test]
+fn the_history_of_a_log_does_not_keep_it_from_a_worker_with_memory_for_its_rows() {
+    let (mut harness, workers @ [_, _, lost]) = start_with_log();
+    harness.execute_ddl("CREATE TABLE scans (id int PRIMARY KEY)");
+    harness.initialize_logs();
+    let spare = harness.register_node("spare", Role::Ingest);
+    let metadata = harness.state.metadata.clone();
+    let table = metadata.catalog.list_items().find(|item| item.as_table().is_some()).unwrap();
+    let size = PartitionSize { live_bytes: 2 << 20, history_bytes: 350 << 20, change_bytes_per_second: 0 };
+    for node in workers {
+        harness.send_report(node, Report::Sizes(metadata.list_partitions(table.id).map(|id| (id, size)).collect()));
+    }
+    harness.send_report(spare, Report::Loads { loads: Vec::new(), free_bytes: 200 << 20 });
+    harness.silent.insert(lost);
+    harness.run_for(7_000);
+    assert_eq!(harness.count_replicas([spare]), [1]);
+}
+
+#[test]
 fn a_second_replica_is_not_placed_on_a_host_without_memory() {
     let (mut harness, workers, _) = start_with_replicas(&["docks"]);
     let capacity = NodeCapacity { available_bytes: 1 << 20, ..build_capacity(0xff, 0) };

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tidemark_client::{HistoryClient, HistorySource};
 use tidemark_protocol::history::Extent;
+use tidemark_repr::memory::{MemoryClass, MemoryPool};
 use tidemark_repr::{PartitionId, Timestamp, UpdateBatch};
 use tidemark_store::Changes;
 
@@ -13,7 +14,7 @@ use super::directory::{PartReader, count_batch_bytes};
 use super::{FilePurpose, HISTORY_FILE_BYTES, HistoryDirectory};
 
 /// A reply or a block of a file ends at the first row that reaches this size, also within a timestamp.
-pub(super) const CHUNK_BYTES: usize = 4 << 20;
+pub(crate) const CHUNK_BYTES: usize = 4 << 20;
 
 /// Removes and returns the first updates of `batches` that reach [`CHUNK_BYTES`]. It copies no row.
 pub(super) fn split_chunk(batches: &mut VecDeque<UpdateBatch>) -> Vec<UpdateBatch> {
@@ -32,6 +33,16 @@ pub(super) fn split_chunk(batches: &mut VecDeque<UpdateBatch>) -> Vec<UpdateBatc
         chunk.push(batch);
     }
     chunk
+}
+
+/// Fails with [`io::ErrorKind::OutOfMemory`] if a block of `byte_count` is far larger than a chunk, as earlier releases wrote them,
+/// and the node has no memory for its bytes and its batches.
+pub(super) fn check_block_memory(byte_count: usize) -> io::Result<()> {
+    if byte_count <= 2 * CHUNK_BYTES {
+        return Ok(());
+    }
+    let result = MemoryPool::get_current().check_allocation(MemoryClass::Query, 2 * byte_count);
+    result.map_err(|error| io::Error::new(io::ErrorKind::OutOfMemory, error))
 }
 
 /// Returns whether further updates of the last timestamp in `chunk` follow it.
@@ -62,20 +73,55 @@ impl ChangeReader {
             }
         }
     }
+}
 
-    /// Returns all chunks together.
-    pub async fn read_to_end(mut self) -> io::Result<Changes> {
-        if let Self::Memory(batches, upper) = self {
-            return Ok(Changes { batches: batches.into(), upper });
-        }
-        let mut batches = Vec::new();
+/// The first changes after some time, for a stream.
+pub(crate) enum ChangePrefix {
+    /// At least one whole timestamp.
+    Whole(Changes),
+    /// The next timestamp is on disk and exceeds a chunk.
+    Large(LargeTimestamp),
+}
+
+/// Reads the changes of one timestamp from a file, a chunk at a time.
+pub(crate) struct LargeTimestamp {
+    reader: Box<PartReader>,
+    timestamp: Timestamp,
+    /// An upper bound on the size of the unread changes.
+    pub remaining_bytes: usize,
+}
+
+impl LargeTimestamp {
+    /// Returns further changes, of which there are some unless they are the last. Their upper passes the timestamp if they are.
+    pub async fn read_chunk(&mut self) -> io::Result<Changes> {
         loop {
-            let (chunk, is_last) = self.read_chunk().await?;
-            batches.extend(chunk.batches);
-            if is_last {
-                return Ok(Changes { batches, upper: chunk.upper });
+            let Changes { mut batches, upper } = self.reader.read_block().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+            batches.retain(|batch| batch.timestamp == self.timestamp);
+            self.remaining_bytes = self.remaining_bytes.saturating_sub(count_batch_bytes(&batches) as usize);
+            if upper > self.timestamp {
+                self.remaining_bytes = 0;
+                return Ok(Changes { batches, upper: self.timestamp + 1 });
+            } else if !batches.is_empty() {
+                return Ok(Changes { batches, upper });
             }
         }
+    }
+}
+
+impl ChangeReader {
+    /// Returns the first of these changes, which follow `after`. It reads at most one chunk from a file.
+    pub async fn read_prefix(self, after: Timestamp) -> io::Result<ChangePrefix> {
+        let mut reader = match self {
+            Self::Memory(batches, upper) => return Ok(ChangePrefix::Whole(Changes { batches: batches.into(), upper })),
+            Self::File(reader) => reader,
+        };
+        let (unread, remaining_bytes) = (Box::new(reader.duplicate_unread()), reader.count_file_bytes() as usize);
+        let Changes { mut batches, upper } = reader.read_block().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
+        if upper <= after + 1 {
+            return Ok(ChangePrefix::Large(LargeTimestamp { reader: unread, timestamp: after + 1, remaining_bytes }));
+        }
+        batches.retain(|batch| batch.timestamp < upper);
+        Ok(ChangePrefix::Whole(Changes { batches, upper }))
     }
 }
 

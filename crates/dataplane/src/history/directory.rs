@@ -137,7 +137,7 @@ impl HistoryDirectory {
             let added_bytes = count_batch_bytes(&batches);
             let file_bytes = writer.as_ref().map_or(0, FileWriter::get_length) + added_bytes;
             directory.check_space(file_bytes, added_bytes, purpose)?;
-            let mut writer = writer.map_or_else(|| FileWriter::create(&directory.path, directory.is_durable), Ok)?;
+            let mut writer = writer.map_or_else(|| directory.create_writer(), Ok)?;
             writer.write_batches(batches).map(|()| writer)
         })
         .await
@@ -171,7 +171,7 @@ impl HistoryDirectory {
         Some(add_checkpoints(segment_bytes)).filter(|reserve| remaining_bytes < *reserve)
     }
 
-    fn check_space(&self, file_bytes: u64, added_bytes: u64, purpose: FilePurpose) -> io::Result<()> {
+    pub(super) fn check_space(&self, file_bytes: u64, added_bytes: u64, purpose: FilePurpose) -> io::Result<()> {
         let is_exempt = self.quota_bytes == u64::MAX || purpose == FilePurpose::RetainedSnapshot;
         let cause = if file_bytes + if is_exempt { 0 } else { self.count_bytes() } > self.quota_bytes {
             format!("the history files would exceed --history-quota-bytes={}", self.quota_bytes)
@@ -191,13 +191,20 @@ impl HistoryDirectory {
         extent: Extent,
     ) -> io::Result<()> {
         let directory = self.clone();
-        run_file_job(move || {
-            let file = Arc::new(writer.finish(partition, extent)?);
-            metrics::counter!("tidemark_history_written_bytes_total").increment(file.byte_count);
-            directory.state.lock().update_files(partition, |files| files.insert_file(file));
-            Ok(())
-        })
-        .await
+        run_file_job(move || directory.add_file(writer, partition, extent)).await
+    }
+
+    /// Starts a file. Blocks.
+    pub(super) fn create_writer(&self) -> io::Result<FileWriter> {
+        FileWriter::create(&self.path, self.is_durable)
+    }
+
+    /// Like [`Self::finish_file`], but blocks.
+    pub(super) fn add_file(&self, writer: FileWriter, partition: PartitionId, extent: Extent) -> io::Result<()> {
+        let file = Arc::new(writer.finish(partition, extent)?);
+        metrics::counter!("tidemark_history_written_bytes_total").increment(file.byte_count);
+        self.state.lock().update_files(partition, |files| files.insert_file(file));
+        Ok(())
     }
 
     /// Stores `changes`, which follow `after`, in one file with the small files that precede them.
@@ -252,7 +259,7 @@ impl HistoryDirectory {
             for file in partitions.into_iter().flat_map(|partition| self.get_files(partition).list_weak_files()) {
                 let Some(file) = file.upgrade() else { continue };
                 let mut reader = PartReader { directory: Some(self.clone()), ..PartReader::from_file(file) };
-                while let Ok(Some(_)) = reader.read_block().await {
+                while let Ok(Some(true)) = reader.run_step(FileReader::verify_block).await {
                     tokio::time::sleep(VERIFICATION_PAUSE).await;
                 }
             }
@@ -271,7 +278,7 @@ impl HistoryDirectory {
 
     fn record_read_error(&self, file: &Arc<HistoryFile>, error: &io::Error) {
         tracing::error!(path = %file.path.display(), %error, "cannot read a history file");
-        if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) {
+        if matches!(error.raw_os_error(), Some(ENFILE | EMFILE)) || error.kind() == io::ErrorKind::OutOfMemory {
             return;
         }
         if !self.is_durable || matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) {
@@ -392,13 +399,30 @@ impl PartReader {
         Self { directory: None, parts: [(file, times)].into(), current: None }
     }
 
+    /// Returns another reader of the same parts. Nothing may have been read.
+    pub fn duplicate_unread(&self) -> Self {
+        Self { directory: self.directory.clone(), parts: self.parts.clone(), current: None }
+    }
+
+    /// Returns the size of the files that have not been read to their end.
+    pub fn count_file_bytes(&self) -> u64 {
+        self.parts.iter().map(|(file, _)| file.byte_count).sum()
+    }
+
     /// Returns the next updates, or `None` at the end. It is not cancel safe.
     pub async fn read_block(&mut self) -> io::Result<Option<Changes>> {
+        self.run_step(FileReader::read_block).await
+    }
+
+    async fn run_step<T: Send + 'static>(
+        &mut self,
+        step: fn(&mut FileReader) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
         let Some((file, times)) = self.parts.front().cloned() else { return Ok(None) };
         let reader = self.current.take();
         let result = run_file_job(move || {
             let mut reader = reader.map_or_else(|| FileReader::open(&file, times), Ok)?;
-            reader.read_block().map(|changes| (reader, changes))
+            step(&mut reader).map(|changes| (reader, changes))
         });
         let record_error = |error: &io::Error| {
             self.directory.iter().for_each(|directory| directory.record_read_error(&self.parts[0].0, error))

@@ -18,7 +18,7 @@ use tidemark_repr::{CollectionId, Diff, PartitionId, RowBatch, SqlError, Timesta
 use tidemark_runtime::fs::{self, File, NamedTempFile};
 use tidemark_store::Changes;
 
-use super::chunks::{CHUNK_BYTES, split_chunk};
+use super::chunks::{CHUNK_BYTES, check_block_memory, split_chunk};
 
 const FORMAT_VERSION: u32 = 2;
 const TRAILER_BYTES: u64 = 12;
@@ -223,11 +223,24 @@ impl FileReader {
         self.is_exhausted
     }
 
+    /// Verifies the checksum of the next block, with little memory whatever its size. Returns false if there is none.
+    pub fn verify_block(&mut self) -> io::Result<bool> {
+        let Some(BlockEntry { offset, length, checksum, .. }) = self.blocks.next() else { return Ok(false) };
+        let (mut hasher, mut buffer) = (crc32fast::Hasher::new(), vec![0; BLOCK_BYTES]);
+        for start in (0..length as usize).step_by(BLOCK_BYTES) {
+            let bytes = &mut buffer[..BLOCK_BYTES.min(length as usize - start)];
+            self.file.read_exact_at(bytes, offset + start as u64)?;
+            hasher.update(bytes);
+        }
+        if hasher.finalize() == checksum { Ok(true) } else { Err(build_corruption_error("a checksum does not match")) }
+    }
+
     /// Returns the next chunk of updates, which may be empty. Its `upper` is the first time that may be incomplete.
     pub fn read_block(&mut self) -> io::Result<Changes> {
         if self.pending_batches.is_empty()
             && let Some(block) = self.blocks.next()
         {
+            check_block_memory(block.length as usize)?;
             let stored: Vec<StoredBatch> = read_value(&self.file, block.offset, block.length, block.checksum)?;
             let selected = stored.into_iter().filter(|batch| self.times.contains(&batch.timestamp));
             let load_batch = |StoredBatch { timestamp, rows, errors }| UpdateBatch {

@@ -18,6 +18,7 @@
 //! has lost a file reports no span until it has replayed those times.
 
 mod archiver;
+mod change_spill;
 mod chunks;
 mod completeness;
 mod copier;
@@ -38,6 +39,8 @@ mod unmarked_restores;
 use tidemark_repr::work;
 use tidemark_runtime::pool::{self, Priority};
 
+pub use change_spill::ChangeSpill;
+pub(crate) use chunks::{CHUNK_BYTES, ChangePrefix, LargeTimestamp};
 pub use copier::{ArchiveCopier, compute_batch_checksum, compute_checksum, has_uploaded_files, upload_file};
 pub use directory::HistoryDirectory;
 pub(crate) use directory::{FileRetention, count_batch_bytes};

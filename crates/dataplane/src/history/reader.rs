@@ -7,10 +7,10 @@ use tidemark_protocol::replica::Refusal;
 use tidemark_repr::memory::{MemoryAccount, MemoryClass, MemoryKind, MemoryPool};
 use tidemark_repr::{Diff, PartitionId, Stage, Timestamp, UpdateBatch, work};
 use tidemark_runtime::pool::{self, Priority};
-use tidemark_store::{Changes, Partition, Scan, Selection};
+use tidemark_store::{Partition, Scan, Selection};
 use tokio::sync::Semaphore;
 
-use super::chunks::ChangeReader;
+use super::chunks::{ChangePrefix, ChangeReader};
 use super::file_set::{FilePart, FileSet, count_part_bytes};
 use crate::host::{HostState, Replica};
 
@@ -173,13 +173,14 @@ impl HostState {
         replica: &Replica,
         after: Timestamp,
         limit_bytes: usize,
-    ) -> Result<Changes, Refusal> {
+    ) -> Result<ChangePrefix, Refusal> {
         self.check_restore_ended(replica.id, after).await?;
         let local_result = match self.open_local_changes(replica.id, Some(replica), after, limit_bytes) {
-            Ok(reader) => reader.read_to_end().await.map_err(|_| Refusal::Unavailable),
+            Ok(reader) => reader.read_prefix(after).await.map_err(|_| Refusal::Unavailable),
             Err(refusal) => Err(refusal),
         };
-        let fetch_changes = |source| self.history_client.fetch_changes(source, after);
+        let fetch_changes =
+            |source| async move { self.history_client.fetch_changes(source, after).await.map(ChangePrefix::Whole) };
         let read_archive = |since| self.ask_archivers(replica.id, since, fetch_changes);
         self.fall_back_to_archive(replica, after, local_result, read_archive).await
     }

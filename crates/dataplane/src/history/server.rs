@@ -254,15 +254,15 @@ impl HistoryServer {
     ) -> HistoryResponse {
         let read_rows = move || {
             let mut rows = RowBatchBuilder::new();
-            while rows.get_byte_size() < REPLY_BYTES
-                && let Some(chunk) = scan.next()
-            {
+            while rows.get_byte_size() < REPLY_BYTES {
+                scan.check_memory().map_err(|_| Refusal::Unavailable)?;
+                let Some(chunk) = scan.next() else { break };
                 work::charge_rows(chunk.len().max(1));
                 rows.push_batch(&chunk);
             }
-            (scan, rows.finish())
+            Ok::<_, Refusal>((scan, rows.finish()))
         };
-        let (scan, rows) = pool::run_job(Priority::Background, read_rows).await;
+        let (scan, rows) = pool::run_job(Priority::Background, read_rows).await?;
         let cursor = if scan.is_exhausted() { None } else { Some(self.insert_cursor(Cursor::Scan(scan, timestamp))?) };
         Ok(HistoryReply::Rows(UpdateBatch { timestamp, rows, errors }, cursor))
     }

@@ -25,9 +25,10 @@ pub(super) struct HistoryUsage {
 
 impl HistoryUsage {
     /// Lowers the budget to what `pool` has left for history. Half a step remains, so that short transactions keep their holds.
-    pub fn fit_budget(self, pool: &MemoryPool) -> Self {
-        let attainable_bytes =
-            pool.get_attainable_bytes(MemoryClass::Spillable, self.changelog_bytes + self.version_bytes);
+    /// The pool does not count the `compression_savings_bytes` of the changelogs, so a spill cannot return them.
+    pub fn fit_budget(self, pool: &MemoryPool, compression_savings_bytes: usize) -> Self {
+        let resident_bytes = self.changelog_bytes + self.version_bytes - compression_savings_bytes;
+        let attainable_bytes = pool.get_attainable_bytes(MemoryClass::Spillable, resident_bytes);
         Self { budget_bytes: self.budget_bytes.min(attainable_bytes.max(pool.get_step_bytes() / 2)), ..self }
     }
 
@@ -121,6 +122,15 @@ mod tests {
         let mut sizes = vec![(0, 0); 1000];
         sizes.extend([(0, 1_000_000), (30, 30)]);
         assert_eq!(choose_indexes(&sizes, 1), Vec::from_iter(0..=1000));
+    }
+
+    #[test]
+    fn compressed_changes_do_not_raise_the_budget_above_the_limit() {
+        let pool = tidemark_repr::memory::NodeMemory::create().get_pool();
+        pool.set_limit_bytes(256 << 20);
+        pool.record_sample(110 << 20);
+        let usage = HistoryUsage { budget_bytes: 2 << 30, changelog_bytes: 375 << 20, version_bytes: 0 };
+        assert_eq!(usage.fit_budget(pool, 365 << 20).budget_bytes, (192 - 100) << 20);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use tidemark_repr::hash::HashMap;
 use tidemark_repr::memory::MemoryPool;
 use tidemark_repr::{PartitionId, Timestamp, work};
 use tidemark_runtime::task::JoinSet;
-use tidemark_runtime::timing::{BACKGROUND_INTERVAL, MAINTENANCE_INTERVAL};
+use tidemark_runtime::timing::{BACKGROUND_INTERVAL, MAINTENANCE_INTERVAL, OPERATION_TIMEOUT};
 use tidemark_store::Laziness;
 use tidemark_timeline::{Compaction, HoldKind, Retention};
 use tokio::time::Instant;
@@ -113,6 +113,7 @@ struct Maintenance {
     /// The running spill, if there is one.
     spill: JoinSet<std::io::Result<()>>,
     has_spill_failed: bool,
+    backlog_full_since: Option<Instant>,
     /// The changes that replicas had when they were registered, as after a long replay, while those exceed the budget.
     /// They are no sign of a slow disk.
     tolerated_bytes: usize,
@@ -139,9 +140,18 @@ impl Maintenance {
         let is_disk_full = host.history.is_durable()
             && host.history.is_reserve_reached(self.usage.changelog_bytes as u64)
             && host.history.is_reserve_reached(count_pending_bytes(host, &replicas, &compaction));
-        host.is_history_full.store(is_backlog_full || is_disk_full, Ordering::Relaxed);
+        host.is_history_full.store(is_disk_full || self.is_backlog_stuck(host, is_backlog_full), Ordering::Relaxed);
         self.index_builds.build_indexes(&replicas, deadline);
         self.compress_changes(&compaction, deadline);
+    }
+
+    /// Returns whether a full backlog must stop further retained changes. A view can pause at once. A write would be refused,
+    /// so one large timestamp gets time to reach the disk, while the admission of writes bounds the memory.
+    fn is_backlog_stuck(&mut self, host: &HostState, is_backlog_full: bool) -> bool {
+        self.backlog_full_since = is_backlog_full.then(|| self.backlog_full_since.unwrap_or_else(Instant::now));
+        self.backlog_full_since.is_some_and(|time| {
+            !host.history.is_durable() || self.has_spill_failed || time.elapsed() >= OPERATION_TIMEOUT
+        })
     }
 
     /// Compresses the old changes of `compressible_replicas`. The replicas take turns until `deadline`.
@@ -176,7 +186,7 @@ impl Maintenance {
         let has_excess_versions = self.usage.count_excess_version_bytes(self.usage.version_bytes) > 0;
         let pin_delay_ms = if has_excess_versions { 0 } else { PIN_DELAY_MS };
         let mut usage = HistoryUsage { budget_bytes: host.config.history_budget_bytes, ..HistoryUsage::default() };
-        let mut live_bytes = 0;
+        let (mut live_bytes, mut compression_savings_bytes) = (0, 0);
         let mut target = Retention { snapshots: compaction.list_snapshot_times().collect(), ..Retention::default() };
         let review_interval = 1 + target.snapshots.len() / REVIEWED_SNAPSHOT_COUNT;
         let quiet_interval = 1 + self.quiet_replicas.len() / QUIET_REPLICA_COUNT;
@@ -213,8 +223,9 @@ impl Maintenance {
             live_bytes += stats.live_bytes;
             usage.changelog_bytes += stats.changelog_bytes;
             usage.version_bytes += stats.version_bytes;
+            compression_savings_bytes += stats.compression_savings_bytes;
         }
-        let usage = usage.fit_budget(MemoryPool::get_current());
+        let usage = usage.fit_budget(MemoryPool::get_current(), compression_savings_bytes);
         metrics::gauge!("tidemark_live_bytes").set(live_bytes as f64);
         metrics::gauge!("tidemark_history_budget_bytes").set(usage.budget_bytes as f64);
         metrics::gauge!("tidemark_history_bytes").set((usage.changelog_bytes + usage.version_bytes) as f64);

@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
 use tidemark_protocol::replica::Refusal;
+use tidemark_repr::memory::{MemoryClass, MemoryPool};
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{PartitionId, Timestamp, planted};
 use tidemark_store::{Partition, Retention};
@@ -61,7 +62,10 @@ impl SkipStore {
         self.store.advance_upper(timestamp + 1);
         let replica = Arc::new(Replica::new(self.partition, self.store.clone()));
         replica.update_indexes(catalog);
-        while !self.store.build_indexes(INDEX_BUILD_ENTRY_COUNT) {
+        // A read scans the rows while its index is incomplete.
+        while MemoryPool::get_current().get_free_bytes(MemoryClass::Growth) > 0
+            && !self.store.build_indexes(INDEX_BUILD_ENTRY_COUNT)
+        {
             charge_rows(INDEX_BUILD_ENTRY_COUNT);
         }
         self.results.retain(|(_, replica)| replica.strong_count() > 0);

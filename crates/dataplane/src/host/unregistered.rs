@@ -79,9 +79,11 @@ fn measure_usage(host: &HostState) -> HistoryUsage {
     let mut stores = Vec::from_iter(host.replicas.load().values().map(|replica| replica.store.clone()));
     host.unregistered_stores.lock().retain(|_, store| store.upgrade().map(|store| stores.push(store)).is_some());
     let mut usage = HistoryUsage { budget_bytes: host.config.history_budget_bytes, ..HistoryUsage::default() };
+    let mut compression_savings_bytes = 0;
     for stats in stores.iter().map(|store| store.get_stats()) {
         usage.changelog_bytes += stats.changelog_bytes;
         usage.version_bytes += stats.version_bytes;
+        compression_savings_bytes += stats.compression_savings_bytes;
     }
-    usage.fit_budget(MemoryPool::get_current())
+    usage.fit_budget(MemoryPool::get_current(), compression_savings_bytes)
 }

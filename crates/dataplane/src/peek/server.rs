@@ -470,14 +470,18 @@ impl ScanJob {
         })
     }
 
+    /// Returns the memory of the result so far, and of the rows that the scan has copied.
+    fn count_bytes(&self) -> usize {
+        self.evaluator.get_state_bytes() + self.scan.estimate_copied_bytes()
+    }
+
     async fn run_on_pool(mut self: Box<Self>, permit: &mut ScanPermit<'_>) -> SqlResult<RowBatch> {
         let mut slice_count = 0;
         loop {
             let is_short = slice_count < FOREGROUND_SLICE_COUNT && !self.is_full_aggregation;
             let priority = if is_short { Priority::Foreground } else { Priority::Background };
-            self.admitted_bytes = permit.wait_for_bytes(self.evaluator.get_state_bytes()).await?;
-            let run_step =
-                |job: &mut Box<Self>| job.run_step() && job.evaluator.get_state_bytes() <= job.admitted_bytes;
+            self.admitted_bytes = permit.wait_for_bytes(self.count_bytes()).await?;
+            let run_step = |job: &mut Box<Self>| job.run_step() && job.count_bytes() <= job.admitted_bytes;
             self = pool::run_slice(priority, self, run_step).await;
             slice_count += 1;
             if let Some(result) = self.result {
@@ -490,7 +494,12 @@ impl ScanJob {
     pub(super) async fn read_page(mut self: Box<Self>, page_bytes: usize) -> SqlResult<(RowBatch, Option<Box<Self>>)> {
         self.admitted_bytes = page_bytes;
         while self.result.is_none() && self.evaluator.get_state_bytes() < page_bytes {
-            let run_step = |job: &mut Box<Self>| job.run_step() && job.evaluator.get_state_bytes() < job.admitted_bytes;
+            self.scan.check_memory()?;
+            let run_step = |job: &mut Box<Self>| {
+                job.run_step()
+                    && job.evaluator.get_state_bytes() < job.admitted_bytes
+                    && job.scan.check_memory().is_ok()
+            };
             self = pool::run_slice(Priority::Background, self, run_step).await;
         }
         match self.result.take() {

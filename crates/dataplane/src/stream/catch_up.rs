@@ -29,10 +29,11 @@ use tidemark_store::Changes;
 use tokio::time::Instant;
 
 use super::cursor::StreamCursor;
+use super::parts::Position;
 use super::pass::{Delivery, Pass};
 use super::server::{StreamTask, send_heartbeat};
 use super::transformer::has_builtin;
-use crate::history::count_batch_bytes;
+use crate::history::{CHUNK_BYTES, ChangePrefix, LargeTimestamp, count_batch_bytes};
 use crate::host::Replica;
 use crate::peek::wait_with_reports;
 
@@ -210,8 +211,13 @@ pub(super) async fn send_changes(task: &StreamTask, cursor: StreamCursor) -> Res
 
 /// Returns the cursor, unless the pass has refused its stream.
 async fn send_own_pass(task: &StreamTask, changes: Changes, cursor: StreamCursor) -> Option<StreamCursor> {
+    send_pass(task, Pass::new(changes, vec![cursor], task.host.config.stream_chunk_bytes)).await
+}
+
+/// Like [`send_own_pass`], for a `pass` that has only the cursor of `task`.
+async fn send_pass(task: &StreamTask, pass: Pass) -> Option<StreamCursor> {
     let priority = task.stream.get_priority();
-    let pass = run_pass(Pass::new(changes, vec![cursor], task.host.config.stream_chunk_bytes), priority);
+    let pass = run_pass(pass, priority);
     // A client that left a silent worker would start this pass again on each replica, and none would complete it.
     let (mut deliveries, _) = wait_with_reports(Box::pin(pass), || send_heartbeat(&task.stream.sender)).await;
     send_delivery(deliveries.pop()?, priority).await.pop()
@@ -226,14 +232,19 @@ async fn send_history(task: &StreamTask, mut cursor: StreamCursor) -> Result<(),
     }
     let (stream, frontier, chunk_bytes) = (&task.stream, cursor.get_frontier(), task.host.config.stream_chunk_bytes);
     let read_prefix = async || {
-        let mut changes = task.host.read_changes(&task.replica, frontier - 1, chunk_bytes).await?;
-        let large_bytes = truncate_at_large_timestamp(&mut changes, frontier, WINDOW_CHUNK_COUNT * chunk_bytes);
-        Ok::<_, Refusal>((changes, large_bytes))
+        let mut prefix = task.host.read_changes(&task.replica, frontier - 1, chunk_bytes).await?;
+        let large_bytes = match &mut prefix {
+            ChangePrefix::Whole(changes) => {
+                truncate_at_large_timestamp(changes, frontier, WINDOW_CHUNK_COUNT * chunk_bytes)
+            }
+            ChangePrefix::Large(timestamp) => Some(timestamp.remaining_bytes),
+        };
+        Ok::<_, Refusal>((prefix, large_bytes))
     };
-    let (changes, _permit) = match read_prefix().await? {
-        (changes, None) => (changes, None),
-        (changes, Some(remaining_bytes)) => {
-            drop(changes);
+    let (prefix, permit) = match read_prefix().await? {
+        (prefix, None) => (prefix, None),
+        (prefix, Some(remaining_bytes)) => {
+            drop(prefix);
             let group = StreamGroup { ids: smallvec![stream.id], batches: SmallVec::new() };
             stream.consume_credit(measure_chunk_credit_bytes(&group.batches));
             stream.sender.send(&StreamResponse::Chunk { group, remaining_bytes }).ok();
@@ -245,6 +256,13 @@ async fn send_history(task: &StreamTask, mut cursor: StreamCursor) -> Result<(),
             wait_with_reports(Box::pin(copy_timestamp), || send_heartbeat(&stream.sender)).await?
         }
     };
+    let changes = match prefix {
+        ChangePrefix::Whole(changes) => changes,
+        ChangePrefix::Large(timestamp) => {
+            drop(permit);
+            return send_large_timestamp(task, timestamp, cursor).await;
+        }
+    };
     loop {
         let batches = changes.batches.iter().filter(|batch| batch.timestamp >= cursor.get_frontier());
         let changes = Changes { batches: batches.cloned().collect(), upper: changes.upper };
@@ -253,6 +271,47 @@ async fn send_history(task: &StreamTask, mut cursor: StreamCursor) -> Result<(),
             _ => return Ok(()),
         }
     }
+}
+
+/// Sends the timestamp at the frontier of `cursor` from one reader, so that only one chunk of it is in memory.
+async fn send_large_timestamp(
+    task: &StreamTask,
+    mut timestamp: LargeTimestamp,
+    mut cursor: StreamCursor,
+) -> Result<(), Refusal> {
+    let (stream, frontier, mut sent_bytes) = (&task.stream, cursor.get_frontier(), 0);
+    while cursor.get_frontier() == frontier {
+        let read_chunk = async {
+            let permit = stream.copy_budget.acquire_many(CHUNK_BYTES.min(get_copy_budget_bytes()) as u32).await;
+            (timestamp.read_chunk().await, permit)
+        };
+        let (chunk, _permit) = wait_with_reports(Box::pin(read_chunk), || send_heartbeat(&stream.sender)).await;
+        // After a refusal the client discards its chunks, and opens the stream again.
+        let Changes { batches, upper } = chunk.map_err(|_| Refusal::Unavailable)?;
+        // The positions start again in each chunk. The next pass follows at once, so the cursor never leaves with this one.
+        cursor.progress.position = Position::new(frontier);
+        loop {
+            let pass = Pass::new(
+                Changes { batches: batches.clone(), upper },
+                vec![cursor],
+                task.host.config.stream_chunk_bytes,
+            );
+            let pass = pass.with_surrounding_bytes(sent_bytes, timestamp.remaining_bytes);
+            let Some(returned) = send_pass(task, pass).await else { return Ok(()) };
+            cursor = returned;
+            if cursor.get_frontier() > frontier
+                || (upper == frontier && cursor.progress.position.has_passed(batches.len()))
+            {
+                break;
+            }
+        }
+        sent_bytes += count_batch_bytes(&batches) as usize;
+        drop((batches, _permit));
+        if upper == frontier {
+            task.wait_for_credit().await;
+        }
+    }
+    Ok(())
 }
 
 /// Ends `changes` before their first timestamp above `max_bytes`, or after it if it is `frontier`. In that case it returns

@@ -28,6 +28,11 @@ impl Position {
     pub fn is_inside_timestamp(self) -> bool {
         self != Self::new(self.timestamp)
     }
+
+    /// Returns whether it follows the first `batch_count` batches of its timestamp.
+    pub fn has_passed(self, batch_count: usize) -> bool {
+        self.batch_index as usize >= batch_count
+    }
 }
 
 /// The parts of some changes, from a position on.
@@ -38,6 +43,8 @@ pub(super) struct Parts {
     position: Position,
     /// The size of the changes of its timestamp before `position`.
     preceding_bytes: usize,
+    /// The size of the changes of the last timestamp that follow `batches`.
+    later_bytes: usize,
 }
 
 impl Parts {
@@ -49,10 +56,16 @@ impl Parts {
             batches[0].rows.skip_prefix(start.row_count as usize, start.row_bytes);
         }
         let preceding_bytes = skipped_bytes + start.row_bytes;
-        let mut parts = Self { batches, upper: changes.upper, part_bytes, position: start, preceding_bytes };
+        let mut parts =
+            Self { batches, upper: changes.upper, part_bytes, position: start, preceding_bytes, later_bytes: 0 };
         parts.skip_empty_times();
         assert!(!start.is_inside_timestamp() || parts.position == start, "the changes lack the position {start:?}");
         parts
+    }
+
+    /// See [`Pass::with_surrounding_bytes`](super::pass::Pass::with_surrounding_bytes).
+    pub fn add_surrounding_bytes(&mut self, earlier_bytes: usize, later_bytes: usize) {
+        (self.preceding_bytes, self.later_bytes) = (self.preceding_bytes + earlier_bytes, later_bytes);
     }
 
     fn skip_empty_times(&mut self) {
@@ -74,7 +87,8 @@ impl Parts {
     /// Returns the size of the rest of the current timestamp, as a multiple of the size of its earlier parts.
     pub fn compute_remaining_ratio(&self) -> f64 {
         let remaining = self.batches.iter().take_while(|batch| batch.timestamp == self.position.timestamp);
-        remaining.map(UpdateBatch::get_byte_size).sum::<usize>() as f64 / self.preceding_bytes.max(1) as f64
+        (remaining.map(UpdateBatch::get_byte_size).sum::<usize>() + self.later_bytes) as f64
+            / self.preceding_bytes.max(1) as f64
     }
 
     /// Removes the next part. The last part of a batch has its errors.

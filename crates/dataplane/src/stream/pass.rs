@@ -99,6 +99,12 @@ impl Pass {
         }
     }
 
+    /// Declares that the changes are a part of one timestamp, which has `earlier_bytes` before them and about `later_bytes` after.
+    pub fn with_surrounding_bytes(mut self, earlier_bytes: usize, later_bytes: usize) -> Self {
+        self.parts.add_surrounding_bytes(earlier_bytes, later_bytes);
+        self
+    }
+
     /// Returns whether further steps evaluate expressions.
     pub fn needs_evaluation(&self) -> bool {
         self.outputs.len() > 1 && !self.is_complete()

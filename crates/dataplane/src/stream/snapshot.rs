@@ -199,7 +199,7 @@ impl SharedScan {
         charge_rows(CHUNK_ENTRY_COUNT);
         let input = UpdateBatch::new(self.as_of, rows);
         self.transformation.push_input(&input);
-        self.transformation.has_room()
+        self.transformation.has_room() && self.scan.check_memory().is_ok()
     }
 }
 
@@ -265,6 +265,10 @@ async fn send_scan(members: Vec<Member>, scan: Scan, as_of: Timestamp) {
     // A member that has left keeps its index, and its output is discarded.
     let mut members: Vec<_> = members.into_iter().map(Some).collect();
     while members.iter().any(Option::is_some) {
+        if job.scan.check_memory().is_err() {
+            // The client tries again, on another replica if there is one.
+            return members.into_iter().flatten().for_each(|member| drop(member.reply.send(Err(Refusal::Unavailable))));
+        }
         job = pool::run_slice(priority, job, SharedScan::run_step).await;
         priority = Priority::Background;
         for (index, member) in members.iter_mut().enumerate() {

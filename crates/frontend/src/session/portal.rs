@@ -180,6 +180,7 @@ impl Portals {
         if name.is_empty() {
             self.unnamed = None;
         } else {
+            tidemark_repr::memory::MemoryPool::get_current().check_session_object(self.named.len())?;
             portal.creation_time_us = crate::read_clock_us();
         }
         portal.memory.grow_to(portal.parameters.get_heap_size())?;

@@ -115,6 +115,9 @@ impl PreparedStatements {
                 MAX_STATEMENT_COUNT,
             ));
         }
+        if !name.is_empty() {
+            tidemark_repr::memory::MemoryPool::get_current().check_session_object(self.0.len())?;
+        }
         self.0.insert(name.to_owned(), prepared);
         Ok(())
     }

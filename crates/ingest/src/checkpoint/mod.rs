@@ -12,10 +12,11 @@ use std::io::{BufReader, Read, Write};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use tidemark_consensus::Error as ConsensusError;
 use tidemark_consensus::disk::{Format, Stored, encode_value};
-use tidemark_repr::memory::{MemoryClass, MemoryPool};
-use tidemark_repr::{PartitionId, RowBatch, Timestamp, UpdateBatch};
-use tidemark_store::{Change, Partition, Scan, Selection};
+use tidemark_dataplane::ChangeSpill;
+use tidemark_repr::{PartitionId, RowBatch, SqlResult, Timestamp, UpdateBatch};
+use tidemark_store::{Change, ChangeReader, Partition, Scan, Selection};
 use tidemark_timeline::{Compaction, HoldKind};
 
 use self::stored::{HistoryHeader, StoredChanges, StoredHeader, StoredRows, TableHeader};
@@ -75,63 +76,92 @@ impl PinnedCheckpoint {
             archive_holds.push(compaction.find_hold(HoldKind::Archive, partition.collection).unwrap_or(default_hold));
         }
         writer.write_frame(&None::<TableHeader>)?;
-        let mut histories: Vec<_> = stores.iter().map(|(store, since)| read_history(store, *since, as_of)).collect();
-        let omitted_bytes = limit_histories(&mut histories, &archive_holds, history_limit_bytes);
-        if omitted_bytes > 0 {
-            metrics::counter!("tidemark_history_write_failures_total").increment(1);
-            tracing::warn!(omitted_bytes, "the disk is nearly full, so a checkpoint omits history; a restart loses it");
-        }
-        for (since, history) in histories {
+        let histories = Vec::from_iter(stores.iter().map(|(store, since)| store.read_remaining_changes(*since, as_of)));
+        let sinces = choose_sinces(&histories, &archive_holds, history_limit_bytes);
+        for ((_, changes), since) in histories.into_iter().zip(sinces) {
             writer.write_frame(&HistoryHeader { since })?;
-            writer.write_list(history.into_iter().map(StoredChanges::from))?;
+            writer.write_list(changes.filter(|batch| batch.timestamp > since).map(StoredChanges::from))?;
         }
         Ok(writer.output.flush()?)
     }
 }
 
-/// Returns the since of `store`, clamped to `required_since..=as_of`, and the updates after it through `as_of`.
-fn read_history(store: &Partition, required_since: Timestamp, as_of: Timestamp) -> (Timestamp, Vec<UpdateBatch>) {
-    let mut since = store.get_since().max(required_since);
-    // Each retry follows a compaction, so `since` increases.
-    while since < as_of {
-        match store.get_changes(since, usize::MAX) {
-            Ok(mut changes) => {
-                changes.batches.retain(|batch| batch.timestamp <= as_of);
-                return (since, changes.batches);
-            }
-            Err(_) => since = store.get_since(),
-        }
+/// The since of a history, and the timestamp and the size of each of its batches.
+type HistorySizes = (Timestamp, Vec<(Timestamp, u64)>);
+
+/// Returns the since with which each of `histories` is written. See [`limit_histories`].
+fn choose_sinces(
+    histories: &[(Timestamp, ChangeReader)],
+    archive_holds: &[Timestamp],
+    limit_bytes: u64,
+) -> Vec<Timestamp> {
+    if histories.iter().map(|(_, changes)| changes.count_batch_bytes() as u64).sum::<u64>() <= limit_bytes {
+        return histories.iter().map(|(since, _)| *since).collect();
     }
-    (as_of, Vec::new())
+    let measure_batch = |batch: UpdateBatch| (batch.timestamp, batch.rows.get_byte_size() as u64);
+    let sizes = histories.iter().map(|(since, changes)| (*since, changes.clone().map(measure_batch).collect()));
+    let mut sizes: Vec<HistorySizes> = sizes.collect();
+    let omitted_bytes = limit_histories(&mut sizes, archive_holds, limit_bytes);
+    if omitted_bytes > 0 {
+        metrics::counter!("tidemark_history_write_failures_total").increment(1);
+        tracing::warn!(omitted_bytes, "the disk is nearly full, so a checkpoint omits history; a restart loses it");
+    }
+    sizes.into_iter().map(|(since, _)| since).collect()
 }
 
 /// Removes the oldest changes of the largest `histories`, until all fit in `limit_bytes`. Returns their size.
 /// The changes of each history after its time in `archive_holds` stay: once the log is truncated, they have no other copy.
-fn limit_histories(
-    histories: &mut [(Timestamp, Vec<UpdateBatch>)],
-    archive_holds: &[Timestamp],
-    mut limit_bytes: u64,
-) -> u64 {
-    let count_bytes =
-        |batches: &[UpdateBatch]| batches.iter().map(|batch| batch.rows.get_byte_size() as u64).sum::<u64>();
+fn limit_histories(histories: &mut [HistorySizes], archive_holds: &[Timestamp], mut limit_bytes: u64) -> u64 {
+    let count_bytes = |batches: &[(Timestamp, u64)]| batches.iter().map(|(_, byte_count)| byte_count).sum::<u64>();
     let mut remaining = Vec::from_iter(histories.iter_mut().zip(archive_holds));
     remaining.sort_by_cached_key(|((_, batches), _)| std::cmp::Reverse(count_bytes(batches)));
     let mut omitted_bytes = 0;
     while let Some(((since, batches), archive_hold)) = remaining.pop() {
         let share_bytes = limit_bytes / (remaining.len() as u64 + 1);
         let mut kept_bytes = count_bytes(batches);
-        for changes in batches.chunk_by(|left, right| left.timestamp == right.timestamp) {
-            if kept_bytes <= share_bytes || changes[0].timestamp > *archive_hold {
+        for changes in batches.chunk_by(|left, right| left.0 == right.0) {
+            if kept_bytes <= share_bytes || changes[0].0 > *archive_hold {
                 break;
             }
             kept_bytes -= count_bytes(changes);
             omitted_bytes += count_bytes(changes);
-            *since = changes[0].timestamp;
+            *since = changes[0].0;
         }
-        batches.retain(|batch| batch.timestamp > *since);
+        batches.retain(|(timestamp, _)| timestamp > since);
         limit_bytes = limit_bytes.saturating_sub(kept_bytes);
     }
     omitted_bytes
+}
+
+/// Decides what a [`CheckpointReader`] keeps in memory.
+pub trait LoadPolicy {
+    /// Returns whether `rows`, or changes, of `partition` are loaded.
+    fn admit_rows(&mut self, partition: PartitionId, rows: &RowBatch) -> bool;
+
+    /// Blocks until more may be loaded, or fails with 53200.
+    fn wait_for_memory(&self) -> SqlResult<()>;
+
+    /// Returns a spill for the changes of `partition` after `since`, if they must not stay in memory.
+    fn try_start_spill(&mut self, partition: PartitionId, since: Timestamp) -> Option<ChangeSpill>;
+}
+
+/// Loads everything.
+#[cfg(test)]
+pub struct UnboundedLoader;
+
+#[cfg(test)]
+impl LoadPolicy for UnboundedLoader {
+    fn admit_rows(&mut self, _: PartitionId, _: &RowBatch) -> bool {
+        true
+    }
+
+    fn wait_for_memory(&self) -> SqlResult<()> {
+        Ok(())
+    }
+
+    fn try_start_spill(&mut self, _: PartitionId, _: Timestamp) -> Option<ChangeSpill> {
+        None
+    }
 }
 
 /// Reads a checkpoint file. The tables can be skipped once the header is known.
@@ -151,15 +181,13 @@ impl<Input: Read> CheckpointReader<Input> {
         Ok(Self { header: CheckpointHeader { metadata_version, state: state.into() }, frames })
     }
 
-    /// Loads the tables, but no row of a partition while it `is_skipped`. It fails with 53200 if they do not fit the memory.
-    pub fn load_tables(
-        mut self,
-        is_skipped: impl Fn(PartitionId) -> bool,
-    ) -> anyhow::Result<(CheckpointHeader, Tables)> {
+    /// Loads the tables, as far as `policy` admits them.
+    pub fn load_tables(mut self, policy: &mut impl LoadPolicy) -> anyhow::Result<(CheckpointHeader, Tables)> {
         let upper = self.header.state.get_upper();
         let has_stages = self.header.state.stages.list_stages().next().is_some();
         while has_stages && let Some(chunk) = self.frames.read_frame::<Option<StoredChunk>>()? {
             chunk.restore_chunk(&mut self.header.state);
+            policy.wait_for_memory()?;
         }
         let mut tables = Tables::default();
         while let Some(header) = self.frames.read_frame::<Option<TableHeader>>()? {
@@ -168,27 +196,46 @@ impl<Input: Read> CheckpointReader<Input> {
             let store = Partition::new(key_columns.clone(), upper - 1);
             let mut max_column_count = 0;
             while let Some(StoredRows { rows }) = self.frames.read_frame()? {
-                if is_skipped(partition) {
+                let rows = RowBatch::from_parts(rows);
+                if !policy.admit_rows(partition, &rows) {
                     continue;
                 }
-                MemoryPool::get_current().check_allocation(MemoryClass::Cut, 0)?;
-                let rows = RowBatch::from_parts(rows);
+                policy.wait_for_memory()?;
                 max_column_count = rows.iter().map(|(row, _)| row.count_columns()).fold(max_column_count, Ord::max);
                 store.apply_upserts(upper - 1, rows.iter().map(|(row, _)| Change::Upsert(row)));
             }
             tables.insert_table(partition, Table { store: Arc::new(store), key_columns, last_write, max_column_count });
         }
         for (partition, table) in tables.iter() {
-            let (HistoryHeader { since }, mut history) = (self.frames.read_frame()?, Vec::new());
-            while let Some(StoredChanges { timestamp, rows }) = self.frames.read_frame()? {
-                MemoryPool::get_current().check_allocation(MemoryClass::Cut, 0)?;
-                history
-                    .extend((!is_skipped(partition)).then(|| UpdateBatch::new(timestamp, RowBatch::from_parts(rows))));
-            }
-            table.store.restore_history(since, history);
+            self.load_history(partition, &table.store, policy)?;
         }
         tables.advance_upper(upper);
         Ok((self.header, tables))
+    }
+
+    /// Reads the next history into `store`, or into files once it does not fit.
+    fn load_history(
+        &mut self,
+        partition: PartitionId,
+        store: &Partition,
+        policy: &mut impl LoadPolicy,
+    ) -> anyhow::Result<()> {
+        let (HistoryHeader { since }, mut history, mut spill) = (self.frames.read_frame()?, Vec::new(), None);
+        while let Some(StoredChanges { timestamp, rows }) = self.frames.read_frame()? {
+            let rows = RowBatch::from_parts(rows);
+            if policy.admit_rows(partition, &rows) {
+                history.push(UpdateBatch::new(timestamp, rows));
+                spill = spill.or_else(|| policy.try_start_spill(partition, since));
+            }
+            if let Some(spill) = &mut spill {
+                history.drain(..).try_for_each(|batch| spill.write_batch(batch)).map_err(ConsensusError::Storage)?;
+            }
+        }
+        match spill {
+            Some(mut spill) => spill.finish_file(store.get_as_of()).map_err(ConsensusError::Storage)?,
+            None => store.restore_history(since, history),
+        }
+        Ok(())
     }
 }
 

@@ -52,7 +52,7 @@ fn rewrite_entry(payload: &[u8]) -> Vec<u8> {
 }
 
 fn rewrite_checkpoint(bytes: &[u8]) -> Vec<u8> {
-    let (header, tables) = CheckpointReader::open(bytes).unwrap().load_tables(|_| false).unwrap();
+    let (header, tables) = CheckpointReader::open(bytes).unwrap().load_tables(&mut UnboundedLoader).unwrap();
     assert_eq!(tables.get_current_row(PARTITION, &Key::pack([Datum::Int(7)])), Some(build_row()));
     let mut output = Vec::new();
     PinnedCheckpoint::new(header, &tables).unwrap().write_to(&mut output, &Default::default(), u64::MAX).unwrap();
@@ -88,10 +88,10 @@ fn kept_columns_are_an_optional_field() {
 
 #[test]
 fn a_limit_on_history_removes_whole_timestamps_of_the_largest_table() {
-    let build_batch = |timestamp| UpdateBatch::new(timestamp, [(build_row(), 1)].into_iter().collect());
+    let batch_bytes = 7;
+    let build_batch = |timestamp| (timestamp, batch_bytes);
     let build_history =
         |since, timestamps: &[Timestamp]| (since, Vec::from_iter(timestamps.iter().copied().map(build_batch)));
-    let batch_bytes = build_batch(0).rows.get_byte_size() as u64;
     let mut histories = [build_history(1, &[2, 4, 4, 6, 8]), build_history(1, &[2, 4])];
     assert_eq!(limit_histories(&mut histories, &[Timestamp::MAX; 2], 7 * batch_bytes), 0);
     assert_eq!(limit_histories(&mut histories, &[Timestamp::MAX; 2], 5 * batch_bytes), 3 * batch_bytes);
@@ -106,7 +106,8 @@ fn a_checkpoint_without_space_keeps_the_changes_that_an_archive_lacks() {
         [(5, None, 15), (5, Some(archive_hold(15)), 15), (5, Some(archive_hold(14)), 10), (0, None, 10)]
     {
         let holds = [tidemark_timeline::Hold::new_global(HoldKind::Standing, standing_since)].into_iter().chain(hold);
-        let load_tables = |bytes: &[u8]| CheckpointReader::open(bytes).unwrap().load_tables(|_| false).unwrap();
+        let load_tables =
+            |bytes: &[u8]| CheckpointReader::open(bytes).unwrap().load_tables(&mut UnboundedLoader).unwrap();
         let ((header, tables), mut output) = (load_tables(&build_format_1_checkpoint()), Vec::new());
         let checkpoint = PinnedCheckpoint::new(header, &tables).unwrap();
         checkpoint.write_to(&mut output, &Compaction::new(holds.collect(), 0), 0).unwrap();

@@ -9,7 +9,7 @@ use tidemark_repr::NodeId;
 const GRANT_LIFETIME_MS: u64 = 3_000;
 /// An unused grant is renewed after this time.
 const IDLE_RENEWAL_MS: u64 = 1_000;
-/// Half of the admitted bytes count as applied after this time. It is several times the latency of a write.
+/// Half of the bytes that a leader has applied count as applied on its followers after this time, several times their delay.
 const IN_FLIGHT_HALF_LIFE_MS: f64 = 150.0;
 
 /// The memory that one write needs on each replica.
@@ -72,8 +72,12 @@ pub(super) struct Credit {
     remaining: Option<WriteBytes>,
     /// The cost that was admitted since the last request.
     spent_bytes: usize,
-    /// The value in the last request.
-    in_flight_bytes: usize,
+    /// The cost of the admitted writes that the leader has neither applied nor aborted.
+    undecided_bytes: usize,
+    /// The cost of the writes that were decided since the last request.
+    decided_bytes: usize,
+    /// The part of the decided writes that counted as in flight in the last request.
+    decaying_bytes: usize,
     required: WriteBytes,
     requested_at_ms: Option<u64>,
     is_renewing: bool,
@@ -90,8 +94,21 @@ impl Credit {
         is_covered
     }
 
-    /// Subtracts an admitted write. Both kinds draw on the same memory.
+    /// Subtracts an admitted write. It is in flight until [`Self::release_bytes`], however long that takes.
     pub fn spend_bytes(&mut self, byte_count: usize) {
+        self.undecided_bytes += byte_count;
+        self.subtract_bytes(byte_count);
+    }
+
+    /// Records that the leader has applied or aborted a write.
+    pub fn release_bytes(&mut self, byte_count: usize) {
+        // The credit may be newer than the write.
+        self.undecided_bytes = self.undecided_bytes.saturating_sub(byte_count);
+        self.decided_bytes += byte_count;
+    }
+
+    /// Both kinds of write draw on the same memory.
+    fn subtract_bytes(&mut self, byte_count: usize) {
         self.spent_bytes += byte_count;
         if let Some(WriteBytes { upsert_bytes, delete_bytes }) = &mut self.remaining {
             *upsert_bytes = upsert_bytes.saturating_sub(byte_count);
@@ -102,16 +119,17 @@ impl Credit {
     /// Returns the request of `leader` if one is due. [`Self::record_grant`] must follow it.
     pub fn take_request(&mut self, leader: NodeId, now_ms: u64) -> Option<GrantRequest> {
         let elapsed_ms = self.requested_at_ms.map_or(IDLE_RENEWAL_MS, |time_ms| now_ms - time_ms);
-        let is_idle = self.spent_bytes + self.in_flight_bytes == 0 && self.required == WriteBytes::default();
+        let in_flight_bytes = self.undecided_bytes + self.decided_bytes + self.decaying_bytes;
+        let is_idle = in_flight_bytes == 0 && self.required == WriteBytes::default();
         if self.is_renewing || (is_idle && elapsed_ms < IDLE_RENEWAL_MS) {
             return None;
         }
-        let earlier_bytes = self.in_flight_bytes as f64 * 0.5f64.powf(elapsed_ms as f64 / IN_FLIGHT_HALF_LIFE_MS);
-        self.in_flight_bytes = earlier_bytes as usize + std::mem::take(&mut self.spent_bytes);
+        let earlier_bytes = self.decaying_bytes as f64 * 0.5f64.powf(elapsed_ms as f64 / IN_FLIGHT_HALF_LIFE_MS);
+        (self.decaying_bytes, self.spent_bytes) = (earlier_bytes as usize + std::mem::take(&mut self.decided_bytes), 0);
         (self.requested_at_ms, self.is_renewing) = (Some(now_ms), true);
         Some(GrantRequest {
             leader,
-            in_flight_bytes: self.in_flight_bytes,
+            in_flight_bytes: self.undecided_bytes + self.decaying_bytes,
             required: std::mem::take(&mut self.required),
         })
     }
@@ -120,7 +138,7 @@ impl Credit {
     pub fn record_grant(&mut self, granted: Option<WriteBytes>) {
         (self.remaining, self.is_renewing) = (granted, false);
         let unreported_bytes = std::mem::take(&mut self.spent_bytes);
-        self.spend_bytes(unreported_bytes);
+        self.subtract_bytes(unreported_bytes);
     }
 }
 
@@ -156,6 +174,7 @@ mod tests {
                     if credit.request_cost(cost) {
                         credit.spend_bytes(cost.byte_count);
                         used_bytes += cost.byte_count;
+                        credit.release_bytes(cost.byte_count);
                     }
                 }
                 assert!(used_bytes <= FREE_BYTES, "seed {seed}");
@@ -163,6 +182,23 @@ mod tests {
             assert!(used_bytes > FREE_BYTES * 99 / 100, "seed {seed}");
             assert!(credits[0].request_cost(WriteCost { byte_count: 1_000, has_upsert: false }));
         }
+    }
+
+    #[test]
+    fn writes_that_wait_for_a_cut_keep_their_part_of_the_free_memory() {
+        let (mut grantor, mut credits, mut admitted_bytes) =
+            (Grantor::default(), [(); 3].map(|()| Credit::default()), 0);
+        let cost = WriteCost { byte_count: FREE_BYTES / 8, has_upsert: true };
+        for (now_ms, index) in (0..60_000).step_by(100).zip((0..3).cycle()) {
+            renew_grants(&mut grantor, &mut credits, 0, now_ms);
+            for credit in &mut credits[index..] {
+                if credit.request_cost(cost) {
+                    credit.spend_bytes(cost.byte_count);
+                    admitted_bytes += cost.byte_count;
+                }
+            }
+        }
+        assert!((FREE_BYTES / 2..=FREE_BYTES).contains(&admitted_bytes), "{admitted_bytes} bytes were admitted");
     }
 
     #[test]

@@ -13,10 +13,12 @@ mod ledger;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tidemark_client::ControlClient;
 use tidemark_protocol::memory_grant::{GrantRequest, WriteBytes};
 use tidemark_repr::memory::{MemoryClass, MemoryPool};
@@ -29,6 +31,44 @@ use tokio::time::Instant;
 pub(crate) use self::ledger::WriteCost;
 use self::ledger::{Credit, Grantor};
 
+/// The most that a current row takes beyond its encoding, with its primary index.
+pub(crate) const ROW_OVERHEAD_BYTES: usize = 32;
+
+/// The cost of an admitted write, which counts against the grants of its replicas until this is dropped.
+pub(crate) struct WriteCharge {
+    grants: Arc<MemoryGrants>,
+    nodes: SmallVec<[NodeId; 4]>,
+    byte_count: usize,
+}
+
+impl Drop for WriteCharge {
+    fn drop(&mut self) {
+        let mut credits = self.grants.credits.lock();
+        for node in &self.nodes {
+            credits.entry(*node).and_modify(|credit| credit.release_bytes(self.byte_count));
+        }
+    }
+}
+
+/// The memory that a large write of a cut has yet to take on this worker. No grant covers it until this is dropped.
+pub(crate) struct MemoryClaim<'a> {
+    total_bytes: &'a AtomicUsize,
+    byte_count: usize,
+}
+
+impl MemoryClaim<'_> {
+    pub fn set_bytes(&mut self, byte_count: usize) {
+        let added_bytes = byte_count.wrapping_sub(std::mem::replace(&mut self.byte_count, byte_count));
+        self.total_bytes.fetch_add(added_bytes, Ordering::Relaxed);
+    }
+}
+
+impl Drop for MemoryClaim<'_> {
+    fn drop(&mut self) {
+        self.set_bytes(0);
+    }
+}
+
 /// The grants that one worker gives and holds.
 pub(crate) struct MemoryGrants {
     control: ControlClient,
@@ -37,12 +77,26 @@ pub(crate) struct MemoryGrants {
     started_at: Instant,
     grantor: Mutex<Grantor>,
     credits: Mutex<BTreeMap<NodeId, Credit>>,
+    /// The sum of all [`MemoryClaim`]s.
+    claimed_bytes: AtomicUsize,
 }
 
 impl MemoryGrants {
     pub fn new(control: ControlClient, upsert_limit_bytes: Option<usize>) -> Self {
         let started_at = Instant::now();
-        Self { control, upsert_limit_bytes, started_at, grantor: Mutex::default(), credits: Mutex::default() }
+        Self {
+            control,
+            upsert_limit_bytes,
+            started_at,
+            grantor: Mutex::default(),
+            credits: Mutex::default(),
+            claimed_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    /// Returns an empty claim.
+    pub fn create_claim(&self) -> MemoryClaim<'_> {
+        MemoryClaim { total_bytes: &self.claimed_bytes, byte_count: 0 }
     }
 
     /// Returns the memory that this worker has left for writes and for new replicas.
@@ -53,22 +107,24 @@ impl MemoryGrants {
             .upsert_limit_bytes
             .map_or(usize::MAX, |limit_bytes| limit_bytes.saturating_sub(read_resident_bytes().unwrap_or(0) as usize));
         WriteBytes {
-            upsert_bytes: pool.get_free_bytes(MemoryClass::Growth).min(configured_bytes),
+            upsert_bytes: pool
+                .get_free_bytes(MemoryClass::Growth)
+                .min(configured_bytes)
+                .saturating_sub(self.claimed_bytes.load(Ordering::Relaxed)),
             delete_bytes: pool.get_free_bytes(MemoryClass::Release),
         }
     }
 
     /// Subtracts `cost` from the grants of all replicas of `log`. If one does not cover it, nothing is subtracted, the
     /// result is 53200, and the next renewal asks for `cost`.
-    pub fn admit_write(&self, log: LogId, cost: WriteCost) -> SqlResult<()> {
+    pub fn admit_write(self: &Arc<Self>, log: LogId, cost: WriteCost) -> SqlResult<WriteCharge> {
         let (metadata, mut credits) = (self.control.get_metadata(), self.credits.lock());
         let replicas = metadata.logs.get(&log).map_or(&[][..], |log| &log.replicas);
         let is_checked =
             |node: &&NodeId| **node == self.control.get_node_id() || !planted::is_active("leader-only-admission");
         let lacks_memory = |node: &&NodeId| credits.get_mut(node).is_some_and(|credit| !credit.request_cost(cost));
         let Some(&full_node) = replicas.iter().filter(is_checked).filter(lacks_memory).min() else {
-            replicas.iter().for_each(|node| credits.entry(*node).or_default().spend_bytes(cost.byte_count));
-            return Ok(());
+            return Ok(self.spend_credits(&mut credits, replicas, cost.byte_count));
         };
         let name = metadata.get_node(full_node).map_or("a removed worker", |node| &node.name);
         let hint = match cost.has_upsert {
@@ -80,6 +136,23 @@ impl MemoryGrants {
         Err(SqlError::new(SqlState::OUT_OF_MEMORY, format!("cannot append to the log: {name} has no memory left"))
             .with_detail("The write exceeds its --memory-limit-bytes or --write-memory-limit-bytes.")
             .with_hint(hint))
+    }
+
+    /// Like [`Self::admit_write`] for a write that an earlier leader has admitted, whatever the grants cover.
+    pub fn charge_write(self: &Arc<Self>, log: LogId, cost: WriteCost) -> WriteCharge {
+        let metadata = self.control.get_metadata();
+        let replicas = metadata.logs.get(&log).map_or(&[][..], |log| &log.replicas);
+        self.spend_credits(&mut self.credits.lock(), replicas, cost.byte_count)
+    }
+
+    fn spend_credits(
+        self: &Arc<Self>,
+        credits: &mut BTreeMap<NodeId, Credit>,
+        nodes: &[NodeId],
+        byte_count: usize,
+    ) -> WriteCharge {
+        nodes.iter().for_each(|node| credits.entry(*node).or_default().spend_bytes(byte_count));
+        WriteCharge { grants: self.clone(), nodes: nodes.into(), byte_count }
     }
 
     fn get_elapsed_ms(&self) -> u64 {

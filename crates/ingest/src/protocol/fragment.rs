@@ -65,9 +65,10 @@ fn decode_batch(batch: &Bytes) -> io::Result<Vec<Record>> {
 /// Reassembles batches from consecutive entry payloads, and skips the incomplete ones.
 #[derive(Default)]
 pub struct BatchDecoder {
-    /// The batch and the index of the fragment that continues `buffer`.
+    /// The batch and the index of the fragment that continues `fragments`.
     expected: Option<(u32, u32)>,
-    buffer: Vec<u8>,
+    /// A growing buffer would keep up to twice its size for as long as a stage has the batch.
+    fragments: Vec<Bytes>,
 }
 
 impl BatchDecoder {
@@ -78,13 +79,13 @@ impl BatchDecoder {
         if count == 1 {
             return decode_batch(&payload.slice_ref(bytes));
         } else if index == 0 {
-            self.buffer.clear();
+            self.fragments.clear();
         } else if expected != Some((batch_id, index)) {
             return Ok(Vec::new());
         }
-        self.buffer.extend_from_slice(bytes);
+        self.fragments.push(payload.slice_ref(bytes));
         if index + 1 == count {
-            return decode_batch(&std::mem::take(&mut self.buffer).into());
+            return decode_batch(&std::mem::take(&mut self.fragments).concat().into());
         }
         self.expected = Some((batch_id, index + 1));
         Ok(Vec::new())

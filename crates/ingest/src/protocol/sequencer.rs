@@ -198,6 +198,11 @@ impl<Responder> Sequencer<Responder> {
         state.get_outcome(id).is_some() || self.transactions.contains_key(&id)
     }
 
+    /// Returns whether a future cut may still apply the transaction `id`.
+    pub fn is_undecided(&self, id: TransactionId) -> bool {
+        self.transactions.get(&id).is_some_and(|transaction| transaction.phase != Phase::Aborting)
+    }
+
     fn build_overload_response(&self) -> WriteResponse {
         let message = format!(
             "the log is overloaded: {} bytes of writes are queued and the limit is {} bytes",

@@ -31,7 +31,7 @@ pub trait TableReader {
 
     /// Returns batches whose sum is the difference between the rows at `timestamp` and now, or
     /// `None` if that is no longer known. They may omit rows that pass no filter of `reads`.
-    fn get_changes(&self, reads: &PartitionReads, timestamp: Timestamp) -> Option<Vec<UpdateBatch>>;
+    fn get_changes(&self, reads: &PartitionReads, timestamp: Timestamp) -> Option<impl Iterator<Item = UpdateBatch>>;
 }
 
 /// Returns whether an applied cut after `read_timestamp` may have changed what `reads` covers.
@@ -48,10 +48,9 @@ pub fn has_applied_conflict(reads: &PartitionReads, read_timestamp: Timestamp, t
     }
     let filters = FilterIndex::new(&reads.filters);
     let mut is_match = filters.create_matcher();
-    tables.get_changes(reads, read_timestamp).is_none_or(|batches| {
-        let mut rows = batches.iter().flat_map(|batch| &batch.rows);
-        rows.any(|(row, _)| is_match(row))
-    })
+    tables
+        .get_changes(reads, read_timestamp)
+        .is_none_or(|mut batches| batches.any(|batch| batch.rows.iter().any(|(row, _)| is_match(row))))
 }
 
 /// Returns whether `writes` adds, replaces or deletes a row that passes one of `filters`.

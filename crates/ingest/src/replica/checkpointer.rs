@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
+use tidemark_repr::memory::MemoryPool;
 use tidemark_repr::work;
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_runtime::task::JoinSet;
@@ -16,13 +17,15 @@ use super::ReplicaContext;
 use super::checkpoint_policy::{CheckpointPolicy, LogGrowth};
 use super::cut_reader::LoadedCheckpoint;
 use crate::checkpoint::{CheckpointHeader, PinnedCheckpoint};
-use crate::protocol::LogState;
+use crate::protocol::{LogState, TableReader};
 use crate::tables::Tables;
 
 /// The writer pauses this many times as long as it works, which leaves the disk and a core to the logs.
 const PAUSE_RATIO: u32 = 3;
 /// Omitting less history would not free the padding of one segment.
 const MIN_HISTORY_LIMIT_BYTES: u64 = 256 << 10;
+/// The size of the rows is measured after this much of the log, so that a replay finds its peak.
+const MEASUREMENT_INTERVAL_BYTES: u64 = 1 << 20;
 /// The pause after a failed checkpoint.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A disk that stays full is rewritten rarely enough not to wear it.
@@ -34,6 +37,10 @@ pub(super) struct Checkpointer {
     policy: CheckpointPolicy,
     /// Whether the state on disk is missing or too old, whatever the thresholds say.
     is_overdue: bool,
+    /// The result of [`RowPeaks::is_checkpoint_due`](super::RowPeaks) at the last measurement.
+    has_freed_rows: bool,
+    /// The log that was applied since then.
+    unmeasured_bytes: u64,
     /// Whether the last checkpoint followed a drop.
     has_discarded_entries: bool,
     last_started_at: Instant,
@@ -56,6 +63,8 @@ impl Checkpointer {
             growth: LogGrowth::default(),
             policy,
             is_overdue: false,
+            has_freed_rows: false,
+            unmeasured_bytes: 0,
             has_discarded_entries: false,
             last_started_at: Instant::now(),
             rewrite_backoff: REWRITE_BACKOFF,
@@ -63,10 +72,28 @@ impl Checkpointer {
         }
     }
 
-    /// Counts a cut that covered `byte_size` new bytes of the log.
-    pub fn record_advance(&mut self, byte_size: u64) {
+    /// Counts a cut that covered `byte_size` new bytes of the log, and has led to `state` and `tables`.
+    pub fn record_advance(&mut self, byte_size: u64, state: &LogState, tables: &Tables) {
         self.growth.byte_count += byte_size;
         self.growth.cut_count += 1;
+        self.unmeasured_bytes += byte_size;
+        if self.unmeasured_bytes >= MEASUREMENT_INTERVAL_BYTES {
+            self.measure_rows(state, tables);
+        }
+    }
+
+    /// Records the memory of the rows and the stages. The writes of a detached partition are in neither.
+    pub fn measure_rows(&mut self, state: &LogState, tables: &Tables) {
+        if !tables.has_detached_partitions() {
+            let (peaks, log) = (&self.context.worker.row_peaks, self.context.log);
+            peaks.record_size(log, tables.count_live_bytes() + state.stages.get_byte_size());
+            (self.has_freed_rows, self.unmeasured_bytes) = (peaks.is_checkpoint_due(log, MemoryPool::get_current()), 0);
+        }
+    }
+
+    /// Returns whether no checkpoint runs or has failed, so that a restart would need about the memory of the last measurement.
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty() && !self.is_overdue && !self.has_freed_rows
     }
 
     /// Counts tables of `byte_count` bytes that were dropped.
@@ -77,6 +104,8 @@ impl Checkpointer {
     /// Restarts the counts from `checkpoint`.
     pub fn record_restore(&mut self, checkpoint: &LoadedCheckpoint) {
         self.growth = LogGrowth::default();
+        self.context.worker.row_peaks.remove_log(self.context.log);
+        self.measure_rows(&checkpoint.header.state, &checkpoint.tables);
         self.policy.last_file_bytes = checkpoint.file_bytes;
         self.is_overdue = !checkpoint.is_local;
         if checkpoint.is_local {
@@ -116,6 +145,8 @@ impl Checkpointer {
         }
         self.growth = LogGrowth::default();
         self.is_overdue = false;
+        self.context.worker.row_peaks.remove_log(self.context.log);
+        self.measure_rows(state, tables);
         self.policy.threshold_factor = draw_threshold_factor();
         let context = self.context.clone();
         let metadata_version = context.worker.control.get_metadata().version;
@@ -135,9 +166,16 @@ impl Checkpointer {
         let may_free_space =
             self.growth.cut_count > 0 || self.last_started_at.elapsed() >= self.rewrite_backoff.get_delay();
         self.is_overdue
+            || self.has_freed_rows
             || self.context.group.is_snapshot_corrupt()
             || (may_free_space && self.context.group.is_snapshot_requested())
             || self.policy.is_due(self.growth)
+    }
+}
+
+impl Drop for Checkpointer {
+    fn drop(&mut self) {
+        self.context.worker.row_peaks.remove_log(self.context.log);
     }
 }
 

@@ -14,7 +14,6 @@ use std::sync::atomic::Ordering;
 use anyhow::Context;
 use futures::Stream;
 use tidemark_consensus::{Entry, Error as ConsensusError, Group, Snapshot};
-use tidemark_repr::memory::{MemoryClass, MemoryPool};
 use tidemark_repr::{LogPosition, Timestamp};
 use tidemark_runtime::task::spawn_blocking;
 use tidemark_runtime::timing::{LONG_CALL_TIMEOUT, MAINTENANCE_INTERVAL};
@@ -23,6 +22,7 @@ use tokio::sync::broadcast;
 use tokio::time::Instant;
 
 use super::ReplicaContext;
+use super::memory_bounds::BoundedLoader;
 use crate::checkpoint::{CheckpointHeader, CheckpointReader};
 use crate::protocol::{BatchDecoder, CutEntry, LogCut, Record};
 use crate::tables::Tables;
@@ -43,6 +43,8 @@ pub(super) struct LoadedCheckpoint {
     pub header: CheckpointHeader,
     pub tables: Tables,
     pub file_bytes: u64,
+    /// The size of its tables that have been dropped. They are not loaded.
+    pub dropped_bytes: u64,
     /// Whether the file is this replica's snapshot, and not a temporary copy of a peer's.
     pub is_local: bool,
 }
@@ -304,15 +306,11 @@ impl CutReader {
         }
         // This metadata has every table of the checkpoint, unless it was dropped.
         self.context.worker.control.wait_for_metadata(reader.header.metadata_version).await;
-        let metadata = self.context.worker.control.get_metadata();
-        // A dropped table is never served. It is loaded if it fits, because its size makes the next checkpoint due.
-        let is_skipped = move |partition| {
-            metadata.get_log(partition).is_none()
-                && MemoryPool::get_current().get_excess_bytes(MemoryClass::Spillable) > 0
-        };
-        let (header, tables) = spawn_blocking(|| reader.load_tables(is_skipped)).await??;
+        let mut loader = BoundedLoader { context: self.context.clone(), dropped_bytes: 0 };
+        let load_tables = move || reader.load_tables(&mut loader).map(|loaded| (loaded, loader.dropped_bytes));
+        let ((header, tables), dropped_bytes) = spawn_blocking(load_tables).await??;
         tracing::info!(log = %self.context.log, timestamp, file_bytes, is_local, "loaded a checkpoint");
         (self.timestamp, self.next_index) = (timestamp, header.state.get_next_index());
-        Ok(Some(ReplicaInput::Checkpoint(LoadedCheckpoint { header, tables, file_bytes, is_local })))
+        Ok(Some(ReplicaInput::Checkpoint(LoadedCheckpoint { header, tables, file_bytes, dropped_bytes, is_local })))
     }
 }

@@ -146,11 +146,11 @@ impl Leadership {
 
     /// Handles the result of [`Leadership::wait_for_event`]. After a failure that ends the leadership,
     /// the next call of [`Leadership::set_term`] starts over.
-    pub async fn handle_event(&mut self, event: AppendEvent, state: &LogState) -> anyhow::Result<()> {
+    pub async fn handle_event(&mut self, event: AppendEvent, state: &LogState, tables: &Tables) -> anyhow::Result<()> {
         match (&mut self.phase, event.result) {
             (Phase::Starting { term, .. }, Ok(barrier)) => {
                 let term = *term;
-                self.start_sequencer(term, barrier, state).await?;
+                self.start_sequencer(term, barrier, state, tables).await?;
             }
             (Phase::Leading(active), Ok(position)) => {
                 active.in_flight_count -= 1;
@@ -165,7 +165,13 @@ impl Leadership {
         Ok(())
     }
 
-    async fn start_sequencer(&mut self, term: Term, barrier: LogPosition, state: &LogState) -> anyhow::Result<()> {
+    async fn start_sequencer(
+        &mut self,
+        term: Term,
+        barrier: LogPosition,
+        state: &LogState,
+        tables: &Tables,
+    ) -> anyhow::Result<()> {
         self.phase = Phase::Following;
         let context = &self.context;
         let Some(DecodedEntries { records, .. }) =
@@ -185,10 +191,12 @@ impl Leadership {
         let mut reporter = JoinSet::new();
         reporter.spawn(heads.follow_commits(batch_receiver, event_sender));
         let sequencer = Sequencer::new(limits, state, &records, barrier);
+        let mut admission = WriteAdmission::new(context.clone());
+        admission.inherit_records(state.get_prepared().chain(&records), state, tables);
         let active = ActiveTerm {
             term,
             uncut_barrier: Some(barrier.index),
-            admission: WriteAdmission::new(context.clone()),
+            admission,
             sequencer,
             batches,
             events,
@@ -238,6 +246,7 @@ impl Leadership {
     pub fn record_cut(&mut self, outcomes: &[(TransactionId, Outcome)]) {
         if let Phase::Leading(active) = &mut self.phase {
             active.sequencer.record_cut(outcomes);
+            active.admission.release_charges(|id| active.sequencer.is_undecided(id));
         }
     }
 

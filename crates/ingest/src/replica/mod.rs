@@ -8,9 +8,13 @@ mod checkpoint_policy;
 mod checkpointer;
 mod cut_reader;
 mod discarded_cuts;
+mod input_sizes;
 mod leadership;
 mod membership;
+mod memory_bounds;
+mod row_peaks;
 mod served_tables;
+mod stalled_writer;
 mod takeover;
 mod write_admission;
 
@@ -25,15 +29,19 @@ use tidemark_protocol::write::{LogReplicaStatus, WriteOperation, WriteResponse};
 use tidemark_repr::memory::{MemoryClass, MemoryPool};
 use tidemark_repr::{LogId, NodeId, SqlError, Timestamp};
 use tidemark_runtime::pool::{self, Priority, Task, TaskControl};
-use tidemark_runtime::timing::{BACKGROUND_INTERVAL, RETRY_INTERVAL, SPILL_TIMEOUT};
+use tidemark_runtime::timing::{BACKGROUND_INTERVAL, RETRY_INTERVAL};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use self::checkpointer::Checkpointer;
 use self::cut_reader::{CutReader, CutStep, ReplicaInput};
+use self::input_sizes::InputSizes;
 use self::leadership::Leadership;
+pub use self::row_peaks::RowPeaks;
 use self::served_tables::ServedTables;
+use self::stalled_writer::StalledWriter;
 use crate::protocol::{CutRecorder, LogState};
+use crate::sequential_recovery::RecoveryState;
 use crate::worker::WorkerContext;
 
 /// The most requests that are taken in before the next log entry is assembled.
@@ -56,6 +64,9 @@ struct ReplicaContext {
     recoverable_timestamp: watch::Sender<Timestamp>,
     /// The coordinators are known to have discarded the cuts through this time.
     discarded_timestamp: AtomicU64,
+    input_sizes: InputSizes,
+    /// `None` until the tables have been served.
+    recovery_state: Mutex<Option<RecoveryState>>,
 }
 
 impl ReplicaContext {
@@ -85,6 +96,8 @@ impl ReplicaHandle {
             checkpoint_timestamp: AtomicU64::new(0),
             recoverable_timestamp: watch::Sender::new(0),
             discarded_timestamp: AtomicU64::new(0),
+            input_sizes: InputSizes::default(),
+            recovery_state: Mutex::default(),
         });
         let (requests, request_receiver) = mpsc::unbounded_channel();
         let (replica, worker) = (Replica::new(context.clone(), created_at), context.worker.clone());
@@ -129,6 +142,18 @@ impl ReplicaHandle {
             node: context.worker.control.get_node_id(),
             is_recoverable: status.is_caught_up && !context.lacks_discarded_cuts(),
         }
+    }
+
+    /// Returns how far the replica has come since its start.
+    pub fn get_recovery_state(&self) -> RecoveryState {
+        let applied_timestamp = self.context.applied_timestamp.load(Ordering::Relaxed);
+        let progress = applied_timestamp + self.context.input_sizes.get_byte_count();
+        self.context.recovery_state.lock().unwrap_or(RecoveryState::Loading { progress })
+    }
+
+    /// Estimates the memory that the replica needs at most, if its files have `file_bytes`.
+    pub fn estimate_memory_bytes(&self, file_bytes: u64) -> u64 {
+        self.context.input_sizes.estimate_memory_bytes(file_bytes)
     }
 
     /// Ends the replica's wait for its peers if all of them are in `lost_nodes`, and the other members are a majority.
@@ -210,7 +235,7 @@ impl Replica {
         let mut background_tasks = tidemark_runtime::task::JoinSet::new();
         background_tasks.spawn(membership::follow_membership(self.context.clone()));
         background_tasks.spawn(discarded_cuts::follow_discarded_cuts(self.context.clone()));
-        let mut request_batch = Vec::new();
+        let (mut request_batch, mut stalled_writer) = (Vec::new(), StalledWriter::default());
         let mut checkpoint_timer = tokio::time::interval(BACKGROUND_INTERVAL);
         checkpoint_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
@@ -220,23 +245,29 @@ impl Replica {
                 () = async { tokio::time::sleep(RETRY_INTERVAL / 2).await }, if is_waiting => {}
                 Some(input) = inputs.next(), if has_memory && self.tables.can_apply_cut() => {
                     self.apply_input(input?).await?;
+                    stalled_writer.record_input();
                     self.tables.compact_if_due().await;
                     self.follow_term();
                 }
                 applied = self.tables.wait_for_bulk_write() => {
-                    self.tables.finish_bulk_write(applied);
+                    self.tables.finish_bulk_write(applied)?;
                     // This releases the submissions that have waited for the partitions.
                     self.leadership.record_cut(&[]);
                     self.review_checkpoint();
                 }
                 Ok(()) = status.changed() => self.follow_term(),
-                _ = checkpoint_timer.tick() => self.review_checkpoint(),
+                _ = checkpoint_timer.tick() => {
+                    self.checkpointer.measure_rows(&self.state, self.tables.get_tables());
+                    self.review_checkpoint();
+                    self.record_recovery_state();
+                    stalled_writer.check_progress(&self.context, &self.state, self.tables.get_tables())?;
+                }
                 () = &mut closed => {
                     let cause = group.get_status().storage_error.unwrap_or_default();
                     return Err(anyhow::Error::new(ConsensusError::Closed).context(cause));
                 }
                 event = self.leadership.wait_for_event() => {
-                    self.leadership.handle_event(event, &self.state).await?;
+                    self.leadership.handle_event(event, &self.state, self.tables.get_tables()).await?;
                 }
                 count = requests.recv_many(&mut request_batch, MAX_REQUESTS_PER_ITERATION) => {
                     if count == 0 {
@@ -252,14 +283,13 @@ impl Replica {
         }
     }
 
-    /// Returns whether the worker has memory for the next cut. Fails after [`SPILL_TIMEOUT`] without.
+    /// Returns whether the worker has memory for the next cut. Fails after a timeout without.
     fn check_memory(&mut self) -> anyhow::Result<bool> {
         let Err(error) = MemoryPool::get_current().check_allocation(MemoryClass::Cut, 0) else {
             self.exhausted_since = None;
             return Ok(true);
         };
-        // One that serves nothing yet yields its memory first.
-        let timeout = if self.tables.is_served() { SPILL_TIMEOUT } else { SPILL_TIMEOUT / 2 };
+        let timeout = memory_bounds::get_memory_timeout(self.tables.is_served());
         if self.exhausted_since.get_or_insert_with(Instant::now).elapsed() >= timeout {
             return Err(error.into());
         }
@@ -285,6 +315,14 @@ impl Replica {
         }
     }
 
+    fn record_recovery_state(&self) {
+        if self.tables.is_served() {
+            let state =
+                if self.checkpointer.is_idle() { RecoveryState::Complete } else { RecoveryState::Checkpointing };
+            *self.context.recovery_state.lock() = Some(state);
+        }
+    }
+
     /// A replica that is still replaying cuts could not validate reads, so it does not start to lead.
     fn follow_term(&mut self) {
         let term = self.context.group.watch_status().borrow().leading_term;
@@ -300,7 +338,7 @@ impl Replica {
                 self.checkpointer.record_restore(&checkpoint);
                 self.state = checkpoint.header.state;
                 self.cuts = CutRecorder::new(self.state.get_timestamp());
-                self.tables.replace_tables(checkpoint.tables);
+                self.tables.replace_tables(checkpoint.tables, checkpoint.dropped_bytes);
                 Ok(())
             }
         }
@@ -309,12 +347,14 @@ impl Replica {
     async fn apply_cut(&mut self, step: CutStep) -> anyhow::Result<()> {
         let start = Instant::now();
         let CutStep { timestamp, cut, entries, is_latest } = step;
+        let inputs = entries.records.iter().flat_map(|record| &record.writes);
+        inputs.for_each(|writes| self.context.input_sizes.record_rows(&writes.changes));
         let head = cut.as_ref().map(|cut| cut.position);
         let commits = cut.iter().flat_map(|cut| &cut.commits).copied();
         let min_catalog_version = cut.as_ref().map_or(0, |cut| cut.min_catalog_version);
         let effects = self.state.apply_cut(timestamp, head, entries.records, commits, min_catalog_version)?;
         let change_count = effects.writes.values().flatten().map(|writes| writes.changes.len() as u64).sum();
-        self.tables.apply_writes(timestamp, effects.writes).await;
+        self.tables.apply_writes(timestamp, effects.writes).await?;
         self.tables.advance_upper(self.state.get_upper(), is_latest);
         self.leadership.record_cut(&effects.outcomes);
         self.context.applied_timestamp.store(timestamp, Ordering::Relaxed);
@@ -322,7 +362,7 @@ impl Replica {
         if let Some(cut) = cut {
             self.applied_changes.increment(change_count);
             self.apply_seconds.record(start.elapsed());
-            self.checkpointer.record_advance(entries.byte_size);
+            self.checkpointer.record_advance(entries.byte_size, &self.state, self.tables.get_tables());
             self.cuts.record_cut(timestamp, cut, entries.cut_times);
             self.leadership.append_cuts(&mut self.cuts)?;
         }

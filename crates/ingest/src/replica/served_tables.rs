@@ -1,17 +1,16 @@
 //! A replica's tables, kept in step with the catalog and registered with the data plane.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tidemark_catalog::Catalog;
-use tidemark_dataplane::HostedPartition;
 use tidemark_repr::{PartitionId, Timestamp};
 use tidemark_runtime::pool::{self, Priority, Task};
 use tidemark_store::Retention;
 
 use super::ReplicaContext;
+use super::memory_bounds::{BoundedWriter, Registrations};
 use crate::protocol::{TableReader, is_bulk_write};
 use crate::tables::{AppliedBulkWrite, CutWrites, Tables};
 use crate::worker::list_tables;
@@ -19,18 +18,23 @@ use crate::worker::list_tables;
 /// A replay compacts after adding this much history. All logs of a worker can exceed the budget by it at once.
 const REPLAY_COMPACTION_BYTES: usize = 4 << 20;
 
+/// The partitions of a bulk write, with those of their registrations that remain.
+pub(super) type BulkResult = anyhow::Result<(AppliedBulkWrite, Registrations)>;
+
 /// The tables of one replica. They are served once the replica has caught up with the cuts, so that
 /// peeks go to another replica instead of waiting for a replay.
 pub(super) struct ServedTables {
     context: Arc<ReplicaContext>,
     tables: Tables,
-    /// The jobs that have the detached partitions of `tables`.
-    bulk_writes: FuturesUnordered<Task<AppliedBulkWrite>>,
-    registrations: BTreeMap<PartitionId, HostedPartition>,
+    /// The jobs that have the detached partitions of `tables`, and their registrations.
+    bulk_writes: FuturesUnordered<Task<BulkResult>>,
+    registrations: Registrations,
     /// The catalog that `registrations` follows; `None` while the tables are not served.
     catalog: Option<Arc<Catalog>>,
     /// Whether `catalog` has tables that are created after the last applied cut.
     has_future_tables: bool,
+    /// Whether a write has unregistered a table since `catalog` was followed.
+    has_unregistered_tables: bool,
     dropped_bytes: u64,
     /// The history that was added since the last compaction, while the tables are not served.
     replayed_bytes: usize,
@@ -44,9 +48,10 @@ impl ServedTables {
             context,
             tables: Tables::default(),
             bulk_writes: FuturesUnordered::new(),
-            registrations: BTreeMap::new(),
+            registrations: Registrations::new(),
             catalog: None,
             has_future_tables: false,
+            has_unregistered_tables: false,
             dropped_bytes: 0,
             replayed_bytes: 0,
             needs_holds: false,
@@ -71,8 +76,9 @@ impl ServedTables {
         std::mem::take(&mut self.dropped_bytes)
     }
 
-    /// Switches to the `tables` of a checkpoint.
-    pub fn replace_tables(&mut self, tables: Tables) {
+    /// Switches to the `tables` of a checkpoint, whose dropped tables had `dropped_bytes`.
+    pub fn replace_tables(&mut self, tables: Tables, dropped_bytes: u64) {
+        self.dropped_bytes += dropped_bytes;
         self.registrations.clear();
         self.catalog = None;
         self.bulk_writes.clear();
@@ -99,9 +105,9 @@ impl ServedTables {
     ///
     /// A bulk write only starts here. A follower that cannot start one, or has deferred as much, is slower than its
     /// leader. It then applies everything before the next cut, which bounds its memory and lets it take checkpoints.
-    pub async fn apply_writes(&mut self, timestamp: Timestamp, mut writes: CutWrites) {
+    pub async fn apply_writes(&mut self, timestamp: Timestamp, mut writes: CutWrites) -> anyhow::Result<()> {
         if writes.is_empty() {
-            return;
+            return Ok(());
         }
         let (metadata, uncut_bytes) =
             (self.context.worker.control.get_metadata(), self.context.worker.config.max_uncut_bytes);
@@ -113,7 +119,7 @@ impl ServedTables {
         };
         if writes.iter().any(is_blocked) || is_bulk_write(self.tables.list_deferred_writes(), uncut_bytes) {
             while let Some(applied) = self.bulk_writes.next().await {
-                self.tables.attach_partitions(applied);
+                self.attach_partitions(applied)?;
             }
         }
         // Registering a partition may advance it, so only a registered one is detached.
@@ -123,30 +129,47 @@ impl ServedTables {
         let bulk_writes: CutWrites = writes.extract_if(.., is_bulk).collect();
         if !bulk_writes.is_empty() {
             metrics::counter!("tidemark_log_bulk_writes_total").increment(1);
-            let bulk_write = self.tables.detach_partitions(timestamp, bulk_writes);
-            self.bulk_writes.push(pool::spawn_job(Priority::Foreground, || bulk_write.apply_writes()));
+            let mut registrations = self.registrations.extract_if(.., |id, _| bulk_writes.contains_key(id)).collect();
+            let (bulk_write, context) = (self.tables.detach_partitions(timestamp, bulk_writes), self.context.clone());
+            self.bulk_writes.push(pool::spawn_job(Priority::Foreground, move || {
+                let applied = bulk_write.apply_writes(&mut BoundedWriter::new(&context, &mut registrations, true))?;
+                Ok((applied, registrations))
+            }));
         }
-        for (&partition, writes) in &writes {
-            let previous_bytes = (!self.is_served()).then(|| self.tables.get_history_bytes(partition));
-            self.tables.apply_writes(partition, timestamp, writes);
+        let (is_served, registration_count) = (self.is_served(), self.registrations.len());
+        let mut writer = BoundedWriter::new(&self.context, &mut self.registrations, is_served);
+        for (partition, writes) in writes {
+            let previous_bytes = (!is_served).then(|| self.tables.get_history_bytes(partition));
+            self.tables.apply_writes(partition, timestamp, writes, &mut writer)?;
             if let Some(previous_bytes) = previous_bytes {
                 self.replayed_bytes += self.tables.get_history_bytes(partition).saturating_sub(previous_bytes);
             }
         }
+        self.has_unregistered_tables |= self.registrations.len() < registration_count;
+        Ok(())
     }
 
     /// Waits until a bulk write is complete. Cancel safe.
-    pub async fn wait_for_bulk_write(&mut self) -> AppliedBulkWrite {
+    pub async fn wait_for_bulk_write(&mut self) -> BulkResult {
         match self.bulk_writes.next().await {
-            Some(applied) => applied,
+            Some(result) => result,
             None => std::future::pending().await,
         }
     }
 
-    /// Brings the partitions of `applied` to the upper of the others.
-    pub fn finish_bulk_write(&mut self, applied: AppliedBulkWrite) {
-        self.tables.attach_partitions(applied);
+    /// Brings the partitions of `result` to the upper of the others.
+    pub fn finish_bulk_write(&mut self, result: BulkResult) -> anyhow::Result<()> {
+        self.attach_partitions(result)?;
         self.advance_upper(self.tables.get_upper(), true);
+        Ok(())
+    }
+
+    fn attach_partitions(&mut self, result: BulkResult) -> anyhow::Result<()> {
+        let (applied, registrations) = result?;
+        self.registrations.extend(registrations);
+        // This also removes the registration of a table that was dropped meanwhile.
+        self.has_unregistered_tables = true;
+        self.tables.attach_partitions(applied, &mut BoundedWriter::new(&self.context, &mut self.registrations, true))
     }
 
     /// Completes the times below `upper`. `is_latest` is false while cuts are replayed.
@@ -157,8 +180,7 @@ impl ServedTables {
         }
         tidemark_runtime::batch_writes(|| {
             // A registered store must advance through its registration, which feeds the streams.
-            let attached = self.registrations.iter().filter(|(partition, _)| !self.tables.is_detached(**partition));
-            attached.for_each(|(_, registration)| registration.advance_upper(upper));
+            self.registrations.values().for_each(|registration| registration.advance_upper(upper));
             self.tables.advance_upper(upper);
             if is_latest {
                 self.context
@@ -173,6 +195,7 @@ impl ServedTables {
         let worker = &self.context.worker;
         let metadata = worker.control.get_metadata();
         if !self.has_future_tables
+            && !std::mem::take(&mut self.has_unregistered_tables)
             && self.catalog.as_ref().is_some_and(|catalog| Arc::ptr_eq(catalog, &metadata.catalog))
         {
             return;
@@ -184,6 +207,9 @@ impl ServedTables {
         self.dropped_bytes += dropped.map(|stats| (stats.live_bytes + stats.changelog_bytes) as u64).sum::<u64>();
         self.tables.retain_tables(|partition| metadata.get_log(partition).is_some());
         for (partition, item) in list_tables(&metadata, self.context.log) {
+            if self.tables.is_detached(partition) {
+                continue;
+            }
             let store = &self.tables.ensure_table(partition, item.get_key_columns()).store;
             if item.created_at >= upper {
                 self.has_future_tables = true;

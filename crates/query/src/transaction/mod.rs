@@ -208,6 +208,7 @@ impl Transaction {
             let message = format!("a transaction can have at most {MAX_SAVEPOINT_COUNT} savepoints");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
+        tidemark_repr::memory::MemoryPool::get_current().check_session_object(self.savepoints.len())?;
         self.savepoints.push((name.to_owned(), self.writes.get_length()));
         Ok(())
     }

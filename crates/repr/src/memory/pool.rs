@@ -62,6 +62,8 @@ pub enum MemoryPart {
     Statements,
     /// The results of a worker's running scans.
     Scans,
+    /// The rows that one scan sorts at a time.
+    SortWindow,
     /// What one connection has not sent yet.
     SendQueue,
     /// The input snapshots of views that are built together.
@@ -88,7 +90,7 @@ impl MemoryPart {
             Self::Scans | Self::SpillBacklog | Self::Copies => 4,
             Self::Snapshots | Self::Chunks => 8,
             Self::SendQueue | Self::DelayedWrites | Self::Plans => 16,
-            Self::LogCache => 32,
+            Self::LogCache | Self::SortWindow => 32,
         };
         max_bytes.min(MemoryPool::get_current().get_limit_bytes() / divisor)
     }
@@ -203,6 +205,16 @@ impl MemoryPool {
             return Ok(());
         }
         Err(self.build_exhaustion_error())
+    }
+
+    /// Fails with 53200 unless a session may keep a further prepared statement, cursor or savepoint beside `object_count` of
+    /// that kind. A session that has many fails first, so that its leak leaves memory for the statements of the others.
+    pub fn check_session_object(&self, object_count: usize) -> SqlResult<()> {
+        const SMALL_OBJECT_COUNT: usize = 32;
+        self.check_allocation(
+            if object_count < SMALL_OBJECT_COUNT { MemoryClass::Serving } else { MemoryClass::Growth },
+            0,
+        )
     }
 
     /// The error omits the usage, which would reveal the size of other users' rows.

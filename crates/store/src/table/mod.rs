@@ -34,6 +34,8 @@ pub(crate) struct Table {
     written_timestamp: Timestamp,
     /// The first record of the write in progress, or the end of the undo log.
     first_unsealed: Sequence,
+    /// About the size of the old and the new rows of the write in progress.
+    pub unsealed_bytes: usize,
     /// The changes through this time expire, and are below `expiry_horizon`.
     expiry_time: Timestamp,
     expiry_horizon: Sequence,
@@ -51,6 +53,7 @@ impl Table {
             as_of,
             written_timestamp: as_of,
             first_unsealed: undo_log.get_live_range().end,
+            unsealed_bytes: 0,
             undo_log,
             expiry_time: 0,
             expiry_horizon: 0,

@@ -18,7 +18,7 @@ const SEALED_RECORD_COUNT: usize = u64::BITS as usize;
 impl Table {
     /// Gives the following changes `timestamp`.
     pub fn begin_write(&mut self, timestamp: Timestamp) {
-        self.written_timestamp = timestamp;
+        (self.written_timestamp, self.unsealed_bytes) = (timestamp, 0);
         self.undo_log.begin_write(timestamp);
     }
 
@@ -28,6 +28,7 @@ impl Table {
         let begin = if is_initial { 0 } else { self.undo_log.get_live_range().end };
         let mut version = Version { slot: 0, begin, count, is_hashed_by_row, row };
         self.rows.insert_version(hash, &mut version);
+        self.unsealed_bytes += version.get_encoded_bytes();
         if is_initial {
             let duplicates = (is_hashed_by_row && !self.rows.key.columns.is_empty()).then_some(&mut self.duplicates);
             self.indexes.iter_mut().chain(duplicates).for_each(|index| index.add_version(&version, Lifetime::NO_END));
@@ -48,6 +49,9 @@ impl Table {
                 self.rows.get_slots().prefetch_address(slot);
             }
             begin = self.undo_log.push_record(cell);
+            self.unsealed_bytes += cell.len() + if count == 0 { 0 } else { row.as_bytes().len() };
+        } else {
+            self.unsealed_bytes += row.as_bytes().len().saturating_sub(cell.len());
         }
         if count == 0 {
             self.undo_log.mark_for_cleanup(begin);

@@ -121,6 +121,12 @@ impl TestCluster {
         self.wait_until_serving();
     }
 
+    /// Like [`Self::crash_and_restart`], with other `flags` of `tidemark up`.
+    pub fn crash_and_restart_with(&mut self, flags: &[&str]) {
+        self.flags = flags.iter().map(|flag| flag.to_string()).collect();
+        self.crash_and_restart();
+    }
+
     fn kill_processes(&mut self) {
         if self.get_directory().join("cluster.json").exists() {
             self.list_nodes().iter().for_each(|node| node.send_signal(libc::SIGKILL));

@@ -2,10 +2,9 @@
 
 use futures::future::join_all;
 use tokio_postgres::Client;
-use tokio_postgres::error::SqlState;
 
 use crate::common::{TestCluster, query_integer, query_rows, wait_until, wait_until_rows};
-use crate::resource_limits::{build_flags, read_process_status, restart_node};
+use crate::resource_limits::{assert_peak_within_cap, build_flags, restart_node, try_statement};
 
 const LIMIT_MIB: u64 = 256;
 
@@ -13,19 +12,6 @@ fn start_cluster(limited_roles: &[&str]) -> TestCluster {
     let flags = limited_roles.iter().map(|role| format!("--set={role}.memory-limit-bytes={}", LIMIT_MIB << 20));
     let flags: Vec<String> = flags.chain(["--ingest-workers=1".into()]).collect();
     TestCluster::start(&build_flags(&Vec::from_iter(flags.iter().map(String::as_str))))
-}
-
-#[track_caller]
-fn assert_peak_within_cap(cluster: &TestCluster, name: &str) {
-    let peak_mib = read_process_status(cluster.get_node(name).pid, "VmHWM:") >> 10;
-    println!("{name} took {peak_mib} MiB");
-    assert!(peak_mib <= LIMIT_MIB * 5 / 4, "{name} took {peak_mib} MiB with a limit of {LIMIT_MIB} MiB");
-}
-
-/// Returns whether `sql` has succeeded. It may fail only with 53200.
-async fn try_statement(client: &Client, sql: &str) -> bool {
-    let result = client.simple_query(sql).await;
-    result.inspect_err(|error| assert_eq!(error.code(), Some(&SqlState::OUT_OF_MEMORY), "{sql}: {error:?}")).is_ok()
 }
 
 async fn create_pages(client: &Client) {
@@ -38,11 +24,10 @@ async fn insert_pages(client: &Client, batch_index: usize) -> bool {
     try_statement(client, &format!("INSERT INTO pages SELECT id, repeat(id::text, 143) FROM {ids}")).await
 }
 
-/// Deletes a twentieth of the rows for each of `remainders`. On a busy machine, a spill can take longer than a deletion waits.
+/// Deletes a tenth of the rows for each of `remainders`. A full worker must accept that without a retry.
 async fn delete_pages(client: &Client, remainders: std::ops::Range<usize>) {
     for remainder in remainders {
-        let sql = format!("DELETE FROM pages WHERE id % 20 = {remainder}");
-        wait_until(async || try_statement(client, &sql).await.then_some(()).ok_or(format!("{sql} is refused"))).await;
+        query_rows(client, &format!("DELETE FROM pages WHERE id % 10 = {remainder}")).await;
     }
 }
 
@@ -68,14 +53,14 @@ async fn an_ingest_worker_that_concurrent_loads_have_filled_restarts_and_deletes
     };
     let row_count: i64 = join_all((0..4).map(load_until_refused)).await.into_iter().sum();
     assert!(row_count > 80_000, "only {row_count} rows of 1 kB were admitted");
-    assert_peak_within_cap(&cluster, "ingest-0");
+    assert_peak_within_cap(&cluster, "ingest-0", LIMIT_MIB);
     restart_node(&cluster, "ingest-0").await;
     assert_eq!(query_integer(&client, "SELECT count(*) FROM pages").await, row_count);
     assert!(!try_statement(&client, "UPDATE pages SET body = body || 'x'").await);
-    delete_pages(&client, 0..10).await;
+    delete_pages(&client, 0..5).await;
     assert_eq!(query_integer(&client, "SELECT count(*) FROM pages").await, row_count / 2);
     wait_until(async || insert_pages(&client, 200).await.then_some(()).ok_or("the worker is full".into())).await;
-    assert_peak_within_cap(&cluster, "ingest-0");
+    assert_peak_within_cap(&cluster, "ingest-0", LIMIT_MIB);
 }
 
 #[tokio::test]
@@ -92,10 +77,10 @@ async fn an_index_that_does_not_fit_is_built_once_it_does() {
     let lookup = "SELECT id FROM pages WHERE body = repeat('1000020', 143)";
     assert_eq!(query_integer(&client, lookup).await, 1_000_020);
     assert!(insert_pages(&client, 40).await);
-    delete_pages(&client, 2..20).await;
+    delete_pages(&client, 1..10).await;
     wait_for_metric(&cluster, "ingest-0", "tidemark_suspended_index_builds", |count| count == 0.0).await;
     assert_eq!(query_integer(&client, lookup).await, 1_000_020);
-    assert_peak_within_cap(&cluster, "ingest-0");
+    assert_peak_within_cap(&cluster, "ingest-0", LIMIT_MIB);
 }
 
 #[tokio::test]
@@ -120,8 +105,8 @@ async fn concurrent_scans_and_leaked_transactions_fail_before_their_nodes_do() {
         async |_| try_statement(&cluster.connect(0).await, "SELECT * FROM pages ORDER BY body OFFSET 29999").await;
     join_all((0..16).map(sort_pages)).await;
     assert_eq!(query_integer(&client, "SELECT sum(length(body)) FROM pages").await, 30_000 * 1_009);
-    assert_peak_within_cap(&cluster, "ingest-0");
-    assert_peak_within_cap(&cluster, "frontend-0");
+    assert_peak_within_cap(&cluster, "ingest-0", LIMIT_MIB);
+    assert_peak_within_cap(&cluster, "frontend-0", LIMIT_MIB);
 }
 
 #[tokio::test]
@@ -146,5 +131,5 @@ async fn views_that_grow_gradually_or_at_once_stop_while_a_small_one_serves() {
         let sql = format!("SELECT count(*) FROM {name}");
         wait_until(async || (!try_statement(&client, &sql).await).then_some(()).ok_or(format!("{name} serves"))).await;
     }
-    assert_peak_within_cap(&cluster, "compute-0");
+    assert_peak_within_cap(&cluster, "compute-0", LIMIT_MIB);
 }

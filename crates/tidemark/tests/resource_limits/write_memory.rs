@@ -7,11 +7,7 @@ use crate::resource_limits::build_flags;
 
 #[tokio::test]
 async fn a_full_ingest_worker_refuses_insertions_and_accepts_deletions() {
-    let flags = [
-        "--ingest-workers=1",
-        "--set=ingest.write-memory-limit-bytes=200000000",
-        "--set=ingest.history-budget-bytes=1000000",
-    ];
+    let flags = ["--ingest-workers=1", "--set=ingest.write-memory-limit-bytes=200000000"];
     let cluster = TestCluster::start(&build_flags(&flags));
     let client = cluster.connect(0).await;
     query_rows(&client, "CREATE TABLE images (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 2")

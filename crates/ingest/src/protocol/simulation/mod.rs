@@ -24,8 +24,8 @@ use tidemark_timeline::{TransactionId, get_closed_timestamp};
 
 use self::model::{Database, LOG_COUNT, Program, get_partition, pack_row};
 use super::{AdmissionLimits, BatchDecoder, LogState, Record, Sequencer, encode_batch};
-use crate::checkpoint::{CheckpointHeader, CheckpointReader, PinnedCheckpoint};
-use crate::tables::{BulkWrite, Tables};
+use crate::checkpoint::{CheckpointHeader, CheckpointReader, PinnedCheckpoint, UnboundedLoader};
+use crate::tables::{BulkWrite, Tables, UnboundedWriter};
 
 const STEP_COUNT: usize = 6_000;
 const LIFETIME_MS: u64 = 150;
@@ -59,7 +59,8 @@ struct Replica {
 impl Replica {
     fn finish_bulk_write(&mut self) {
         if let Some(bulk_write) = self.bulk_write.take() {
-            self.tables.attach_partitions(bulk_write.apply_writes());
+            let applied = bulk_write.apply_writes(&mut UnboundedWriter).unwrap();
+            self.tables.attach_partitions(applied, &mut UnboundedWriter).unwrap();
             self.tables.advance_upper(self.tables.get_upper());
         }
     }
@@ -410,10 +411,9 @@ impl Simulation {
         if is_bulk && bulk_write.is_none() {
             *bulk_write = Some(tables.detach_partitions(cut.timestamp, effects.writes));
         } else {
-            effects
-                .writes
-                .iter()
-                .for_each(|(&partition, writes)| tables.apply_writes(partition, cut.timestamp, writes));
+            for (partition, writes) in effects.writes {
+                tables.apply_writes(partition, cut.timestamp, writes, &mut UnboundedWriter).unwrap();
+            }
         }
         tables.advance_upper(state.get_upper());
         *applied_cut_count += 1;
@@ -443,7 +443,8 @@ impl Simulation {
             .unwrap()
             .write_to(&mut file, &Default::default(), u64::MAX)
             .unwrap();
-        let (header, tables) = CheckpointReader::open(file.as_slice()).unwrap().load_tables(|_| false).unwrap();
+        let (header, tables) =
+            CheckpointReader::open(file.as_slice()).unwrap().load_tables(&mut UnboundedLoader).unwrap();
         (replica.state, replica.tables) = (header.state, tables);
         self.change_leader(log);
     }

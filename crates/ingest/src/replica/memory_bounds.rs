@@ -1,0 +1,153 @@
+//! Keeps a cut and the loading of a checkpoint within the worker's memory, whatever their size.
+//!
+//! When memory is short, a table that a large cut writes is *unregistered*. Each slice then moves its changes to a file and frees
+//! its old versions, so the cut needs the memory of the current rows only. If those do not fit either, the replica stops.
+//!
+//! # Invariant
+//!
+//! A partly applied cut is never served or checkpointed: the upper passes it only after its last slice, and an error discards
+//! the tables. The changes of earlier cuts leave memory only once they are durable, because a running checkpoint then omits them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidemark_consensus::Error as ConsensusError;
+use tidemark_dataplane::{ChangeSpill, HostedPartition};
+use tidemark_repr::memory::{MemoryClass, MemoryPool};
+use tidemark_repr::{PartitionId, RowBatch, SqlResult, Timestamp, work};
+use tidemark_runtime::timing::{RETRY_INTERVAL, SPILL_TIMEOUT};
+use tidemark_store::Partition;
+use tokio::time::Instant;
+
+use super::ReplicaContext;
+use crate::checkpoint::LoadPolicy;
+use crate::memory_grants::ROW_OVERHEAD_BYTES;
+use crate::table_writer::{SLICE_BYTES, TableWriter};
+use crate::tables::{SliceScheduler, Table};
+
+/// The tables that the data plane serves.
+pub(super) type Registrations = BTreeMap<PartitionId, HostedPartition>;
+
+/// Returns how long a replica waits for memory before it stops. One that serves nothing yet yields its memory first.
+pub(super) fn get_memory_timeout(is_served: bool) -> std::time::Duration {
+    if is_served { SPILL_TIMEOUT } else { SPILL_TIMEOUT / 2 }
+}
+
+/// Blocks until the worker has memory for cuts, or fails with 53200.
+fn wait_for_memory(is_served: bool) -> SqlResult<()> {
+    let mut deadline = None;
+    while let Err(error) = MemoryPool::get_current().check_allocation(MemoryClass::Cut, 0) {
+        if Instant::now() >= *deadline.get_or_insert_with(|| Instant::now() + get_memory_timeout(is_served)) {
+            return Err(error);
+        }
+        work::run_blocking(|| tidemark_runtime::thread::sleep(RETRY_INTERVAL / 2));
+    }
+    Ok(())
+}
+
+/// Returns whether history must bypass the memory. Without disk space, that is the last resort.
+fn must_spill(context: &ReplicaContext, class: MemoryClass) -> bool {
+    let pool = MemoryPool::get_current();
+    pool.get_excess_bytes(class) > 0
+        && (pool.get_excess_bytes(MemoryClass::Cut) > 0 || context.worker.host.has_spill_space())
+}
+
+/// Applies the writes of one cut to some tables.
+pub(super) struct BoundedWriter<'a> {
+    context: &'a ReplicaContext,
+    /// It removes those of the tables that it spills.
+    registrations: &'a mut Registrations,
+    is_served: bool,
+    applied_bytes: usize,
+}
+
+impl<'a> BoundedWriter<'a> {
+    pub fn new(context: &'a ReplicaContext, registrations: &'a mut Registrations, is_served: bool) -> Self {
+        Self { context, registrations, is_served, applied_bytes: 0 }
+    }
+
+    /// Unregisters `partition`, and moves its changes before `timestamp` to files.
+    fn start_spill(
+        &mut self,
+        partition: PartitionId,
+        store: &Partition,
+        timestamp: Timestamp,
+    ) -> anyhow::Result<ChangeSpill> {
+        tracing::info!(?partition, timestamp, "the history of a cut does not fit the memory, and goes to disk");
+        metrics::counter!("tidemark_log_spilled_writes_total").increment(1);
+        self.registrations.remove(&partition);
+        let (since, mut changes) = store.read_remaining_changes(0, timestamp - 1);
+        let mut spill = self.context.worker.host.start_spill(partition, since);
+        changes.try_for_each(|batch| spill.write_batch(batch)).map_err(ConsensusError::Storage)?;
+        spill.finish_file(timestamp - 1).map_err(ConsensusError::Storage)?;
+        Ok(spill)
+    }
+}
+
+/// Moves the changes at `timestamp` from `store` to `spill`, and frees all older history.
+fn spill_slices(store: &Partition, timestamp: Timestamp, spill: &mut ChangeSpill) -> anyhow::Result<()> {
+    let mut changes = work::run_blocking(|| store.take_open_changes(timestamp));
+    Ok(changes.try_for_each(|batch| spill.write_batch(batch)).map_err(ConsensusError::Storage)?)
+}
+
+impl SliceScheduler for BoundedWriter<'_> {
+    fn complete_write(
+        &mut self,
+        partition: PartitionId,
+        table: &mut Table,
+        mut writer: TableWriter,
+    ) -> anyhow::Result<()> {
+        // An admitted write that fits its estimate stays below the first threshold. A replay leaves the rest to the other logs.
+        let class = if self.is_served { MemoryClass::Release } else { MemoryClass::Growth };
+        let (timestamp, mut spill, mut claim) = (writer.get_timestamp(), None, None);
+        while !writer.is_complete() {
+            if self.applied_bytes >= SLICE_BYTES {
+                let claim = claim.get_or_insert_with(|| self.context.worker.memory_grants.create_claim());
+                claim.set_bytes(writer.estimate_insertion_count() * ROW_OVERHEAD_BYTES);
+                if spill.is_none() && must_spill(self.context, class) {
+                    spill = Some(self.start_spill(partition, &table.store, timestamp)?);
+                }
+                if let Some(spill) = &mut spill {
+                    spill_slices(&table.store, timestamp, spill)?;
+                    if MemoryPool::get_current().get_excess_bytes(MemoryClass::Cut) > 0 {
+                        table.store.clear_indexes(true);
+                    }
+                    wait_for_memory(self.is_served)?;
+                }
+            }
+            self.applied_bytes += writer.apply_slice(table);
+        }
+        if let Some(mut spill) = spill {
+            spill_slices(&table.store, timestamp, &mut spill)?;
+            spill.finish_file(timestamp).map_err(ConsensusError::Storage)?;
+        }
+        Ok(())
+    }
+}
+
+/// Loads the tables of one checkpoint that still exist.
+pub(super) struct BoundedLoader {
+    pub context: Arc<ReplicaContext>,
+    /// The size of the rows and the history that were skipped.
+    pub dropped_bytes: u64,
+}
+
+impl LoadPolicy for BoundedLoader {
+    fn admit_rows(&mut self, partition: PartitionId, rows: &RowBatch) -> bool {
+        if self.context.worker.control.get_metadata().get_log(partition).is_none() {
+            self.dropped_bytes += rows.get_byte_size() as u64;
+            return false;
+        }
+        self.context.input_sizes.record_rows(rows);
+        true
+    }
+
+    fn wait_for_memory(&self) -> SqlResult<()> {
+        wait_for_memory(false)
+    }
+
+    fn try_start_spill(&mut self, partition: PartitionId, since: Timestamp) -> Option<ChangeSpill> {
+        must_spill(&self.context, MemoryClass::Spillable)
+            .then(|| self.context.worker.host.start_spill(partition, since))
+    }
+}

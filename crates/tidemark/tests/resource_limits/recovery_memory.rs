@@ -1,0 +1,85 @@
+//! An ingest worker starts under any limit that fits its rows, and otherwise names the limit that it needs.
+
+use std::path::Path;
+
+use crate::common::{TestCluster, query_integer, query_rows, wait_until, wait_until_rows};
+use crate::resource_limits::{
+    assert_peak_within_cap, insert_documents, restart_with_ingest_limit, start_with_ingest_limit,
+};
+
+const NO_CHECKPOINTS: &str = "--set=ingest.checkpoint-bytes=10000000000";
+const LONG_HISTORY: &str = "--set=coordinator.default-history=1h";
+
+/// Returns the size of the current checkpoint of log 0, unless it has none or is replacing it.
+fn find_checkpoint_bytes(cluster: &TestCluster) -> Option<u64> {
+    let directory = cluster.get_node("ingest-0").data_dir.join("logs/0");
+    let is_checkpoint = |path: &Path| path.extension().is_some_and(|extension| extension == "snapshot");
+    let paths = std::fs::read_dir(&directory).unwrap().filter_map(|entry| Some(entry.ok()?.path()));
+    let [path] = &Vec::from_iter(paths.filter(|path| is_checkpoint(path)))[..] else { return None };
+    Some(path.metadata().ok()?.len()).filter(|_| directory.join("snapshot.manifest").exists())
+}
+
+#[tokio::test]
+async fn a_checkpoint_whose_history_exceeds_the_limit_loads_with_all_of_it() {
+    let mut cluster = start_with_ingest_limit(2048, &[LONG_HISTORY, "--set=ingest.checkpoint-bytes=70000000"]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text, version int DEFAULT 0)").await;
+    insert_documents(&client, "documents", 20).await;
+    let (timestamp, mut version) = (query_integer(&client, "SELECT mz_now()").await, 0);
+    // Each update has 4 MB of history, and a checkpoint follows at most 105 MB of the log.
+    while version < 35 || (find_checkpoint_bytes(&cluster).is_none() && version < 60) {
+        query_rows(&client, "UPDATE documents SET version = version + 1").await;
+        version += 1;
+    }
+    wait_until(async || {
+        find_checkpoint_bytes(&cluster).filter(|size| *size > 130_000_000).ok_or("no large checkpoint".into())
+    })
+    .await;
+    restart_with_ingest_limit(&mut cluster, 128, &[LONG_HISTORY, NO_CHECKPOINTS]);
+    let client = cluster.connect(0).await;
+    assert_eq!(query_integer(&client, "SELECT sum(version) FROM documents").await, 20 * version);
+    wait_until_rows(&client, &format!("SELECT version FROM documents WHERE id = 3 AS OF {timestamp}"), &["0"]).await;
+    assert_peak_within_cap(&cluster, "ingest-0", 128);
+}
+
+#[tokio::test]
+async fn a_log_whose_rows_were_deleted_starts_beside_the_logs_that_took_their_memory() {
+    let flags = [NO_CHECKPOINTS, "--set=coordinator.default-history=1s"];
+    let mut cluster = start_with_ingest_limit(192, &flags);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE staging (id int PRIMARY KEY, body text)").await;
+    query_rows(&client, "CREATE TABLE shipments (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 2")
+        .await;
+    insert_documents(&client, "staging", 1000).await;
+    for remainder in 0..25 {
+        query_rows(&client, &format!("DELETE FROM staging WHERE id % 25 = {remainder}")).await;
+    }
+    insert_documents(&client, "shipments", 1000).await;
+    wait_until(async || find_checkpoint_bytes(&cluster).ok_or("the deletions have caused no checkpoint".into())).await;
+    restart_with_ingest_limit(&mut cluster, 192, &flags);
+    let client = cluster.connect(0).await;
+    wait_until_rows(&client, "SELECT (SELECT count(*) FROM staging), count(*) FROM shipments", &["0|1000"]).await;
+    assert_peak_within_cap(&cluster, "ingest-0", 192);
+}
+
+#[tokio::test]
+async fn a_large_commit_is_replayed_in_the_memory_of_its_rows_or_names_the_limit_that_it_needs() {
+    let mut cluster = start_with_ingest_limit(2048, &[NO_CHECKPOINTS]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE pages (id bigint PRIMARY KEY)").await;
+    query_rows(&client, "INSERT INTO pages SELECT generate_series(1, 4500000)").await;
+    restart_with_ingest_limit(&mut cluster, 128, &[NO_CHECKPOINTS]);
+    let prefix = "needs up to --memory-limit-bytes=";
+    let report = wait_until(async || {
+        let report = String::from_utf8(cluster.run_tool(&["logs"]).stdout).unwrap();
+        if report.contains(prefix) { Ok(report) } else { Err(report) }
+    })
+    .await;
+    assert_peak_within_cap(&cluster, "ingest-0", 128);
+    let digits: String = report.split(prefix).nth(1).unwrap().chars().take_while(char::is_ascii_digit).collect();
+    let named_limit_mib = digits.parse::<u64>().unwrap() >> 20;
+    assert!((224..600).contains(&named_limit_mib), "{report}");
+    restart_with_ingest_limit(&mut cluster, 224, &[NO_CHECKPOINTS]);
+    assert_eq!(query_integer(&cluster.connect(0).await, "SELECT count(*) FROM pages").await, 4_500_000);
+    assert_peak_within_cap(&cluster, "ingest-0", 224);
+}

@@ -1,0 +1,67 @@
+//! The rows that a scan copies to sort or to correct them stay within the worker's memory.
+
+use futures::future::join_all;
+
+use crate::common::{query_integer, query_rows};
+use crate::resource_limits::{assert_peak_within_cap, insert_documents, start_with_ingest_limit, try_statement};
+
+const LIMIT_MIB: u64 = 192;
+
+#[tokio::test]
+async fn ordered_and_old_reads_without_an_index_copy_a_bounded_part_of_their_table() {
+    let cluster = start_with_ingest_limit(LIMIT_MIB, &["--set=coordinator.default-history=1h"]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text)").await;
+    insert_documents(&client, "documents", 600).await;
+    let timestamp = query_integer(&client, "SELECT mz_now()").await;
+    let read_last_ids = async |suffix: &str| {
+        let sql = format!("SELECT id FROM documents ORDER BY id DESC LIMIT 3 {suffix}");
+        assert_eq!(query_rows(&cluster.connect(0).await, &sql).await, ["600", "599", "598"]);
+    };
+    join_all((0..8).map(|_| read_last_ids(""))).await;
+    query_rows(&client, "DELETE FROM documents WHERE id = 599").await;
+    let suffix = format!("AS OF {timestamp}");
+    join_all((0..8).map(|_| read_last_ids(&suffix))).await;
+    assert_peak_within_cap(&cluster, "ingest-0", LIMIT_MIB);
+}
+
+#[tokio::test]
+async fn reads_that_undo_a_bulk_update_wait_or_fail_within_the_limit() {
+    let cluster = start_with_ingest_limit(LIMIT_MIB, &["--set=coordinator.default-history=1h"]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text)").await;
+    insert_documents(&client, "documents", 160).await;
+    let timestamp = query_integer(&client, "SELECT mz_now()").await;
+    for remainder in 0..4 {
+        query_rows(&client, &format!("UPDATE documents SET body = body || 'x' WHERE id % 4 = {remainder}")).await;
+    }
+    let sql = format!("SELECT sum(length(body)) FROM documents AS OF {timestamp}");
+    // Only then do the reads copy the changes.
+    crate::common::wait_until(async || {
+        let now = query_integer(&client, "SELECT mz_now()").await;
+        (now > timestamp + 3000).then_some(()).ok_or("the indexes may still have the old rows".into())
+    })
+    .await;
+    join_all((0..8).map(async |_| try_statement(&cluster.connect(0).await, &sql).await)).await;
+    assert_eq!(query_integer(&client, &sql).await, 160 * 100_000);
+    assert_peak_within_cap(&cluster, "ingest-0", LIMIT_MIB);
+}
+
+#[tokio::test]
+async fn a_backup_of_a_table_that_fills_half_of_its_worker_stays_within_the_limit() {
+    let cluster = start_with_ingest_limit(LIMIT_MIB, &[]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text)").await;
+    insert_documents(&client, "documents", 900).await;
+    let restored = crate::common::TestCluster::start_small();
+    let backup_directory = tempfile::tempdir().unwrap();
+    let path = backup_directory.path().to_str().unwrap();
+    for output in
+        [cluster.run_tool(&["backup", path, "--max-read-bytes=8000000"]), restored.run_tool(&["restore", path])]
+    {
+        assert!(output.status.success(), "{output:?}");
+    }
+    assert_peak_within_cap(&cluster, "ingest-0", LIMIT_MIB);
+    let sql = "SELECT count(*) FROM documents WHERE body = repeat(md5(id::text), 3125)";
+    assert_eq!(query_integer(&restored.connect(0).await, sql).await, 900);
+}
