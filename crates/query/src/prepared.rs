@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use tidemark_catalog::Catalog;
-use tidemark_expr::{Finishing, RelationExpr, ScalarExpr};
+use tidemark_expr::{Finishing, RelationExpr};
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, WorkingSet};
 use tidemark_sql::gate_subqueries;
 use tidemark_sql::optimizer::{Analyzer, COLLECTION_ROW_COUNT, optimize, prune_columns};
 
 use crate::clock_plan::ClockPlan;
-use crate::executor::{LoweringMode, PrefixJoin, Program, StreamPlan, is_produced_in_order, lower_query};
+use crate::executor::{LoweringMode, PrefixJoin, Program, StreamPlan, is_produced_in_order, lower_query, plan_stream};
 use crate::explain::{explain_fetches, explain_finishing, explain_plan};
 use crate::hidden_rows::{HiddenRows, RowSource};
 
@@ -98,18 +98,9 @@ impl PreparedQuery {
             Arc::new(FallbackPlan { is_optimized: false, ..FallbackPlan::new(plan, &finishing, &hidden_rows, None) })
         });
         let query = Self::from_optimized(optimize(relation, catalog), finishing, hidden_rows, catalog)?;
-        let stream_plan = query.plan_stream(catalog)?.map(Arc::new);
+        let stream_plan =
+            plan_stream(&query.plan, &query.finishing, &query.program, catalog, &query.hidden_rows)?.map(Arc::new);
         Ok(Self { clock_plan, gated_plan, stream_plan, ..query.add_prefix_attempts(catalog)? })
-    }
-
-    fn plan_stream(&self, catalog: &Catalog) -> SqlResult<Option<StreamPlan>> {
-        if self.finishing.order.is_empty() || self.finishing.limit.is_some() || self.collections.is_empty() {
-            return Ok(StreamPlan::new(&self.program));
-        }
-        // Only a limit makes the lowering choose an index for the order.
-        let finishing = Finishing { limit: Some(ScalarExpr::new_null()), ..self.finishing.clone() };
-        let program = lower_query(self.plan.clone(), finishing, catalog, LoweringMode::Pushdown, &self.hidden_rows)?;
-        Ok(StreamPlan::new(&Arc::new(program)))
     }
 
     /// Returns false if the query is never [streamable](crate::Transaction::get_streamability).

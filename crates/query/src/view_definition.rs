@@ -31,6 +31,8 @@ pub(crate) fn plan_definition(
     catalog: &Catalog,
     mode: LoweringMode,
 ) -> SqlResult<Arc<Program>> {
+    // The timestamp can precede a constraint of `catalog`, and the lowering uses constraints too.
+    let catalog = &catalog.without_changed_constraints(definition.list_collections());
     let plan = optimize_subset(definition.clone(), predicates, catalog);
     lower_query(plan, Finishing::new_identity(definition.get_arity()), catalog, mode, &HiddenRows::default())
         .map(Arc::new)

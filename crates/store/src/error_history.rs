@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidemark_repr::{Diff, SqlError, Timestamp};
 
-/// Errors are rare, so a read sums the changes between its time and the compacted time instead of using versions.
-/// Held snapshots therefore cost later reads nothing.
+use crate::partition::{Partition, ReadError};
+
+/// Errors are rare, so a read subtracts the changes after its time instead of using versions. Held snapshots therefore
+/// cost later reads nothing.
 #[derive(Default)]
 pub(crate) struct ErrorHistory {
-    /// The sum of the compacted changes.
-    base: BTreeMap<SqlError, Diff>,
+    /// The sum of all changes, compacted or not.
+    latest: BTreeMap<SqlError, Diff>,
     changes: VecDeque<(Timestamp, SqlError, Diff)>,
     /// For a held snapshot, the sum of the compacted changes after it and through the next one. No sum is empty.
     snapshot_diffs: BTreeMap<Timestamp, BTreeMap<SqlError, Diff>>,
@@ -25,26 +27,45 @@ pub(crate) fn add_error(counts: &mut BTreeMap<SqlError, Diff>, error: &SqlError,
 
 impl ErrorHistory {
     pub fn append(&mut self, timestamp: Timestamp, errors: &[(SqlError, Diff)]) {
+        errors.iter().for_each(|(error, diff)| add_error(&mut self.latest, error, *diff));
         self.changes.extend(errors.iter().map(|(error, diff)| (timestamp, error.clone(), *diff)));
     }
 
     /// Returns whether it is certain that no readable time at or after `timestamp` has an error.
     pub fn is_empty_from(&self, timestamp: Timestamp) -> bool {
-        self.base.is_empty()
+        self.latest.is_empty()
             && self.changes.is_empty()
             && self.snapshot_diffs.last_key_value().is_none_or(|(snapshot, _)| *snapshot < timestamp)
     }
 
     /// Returns the errors at `timestamp`, which must be a held snapshot or not below the compacted time.
     pub fn get_errors(&self, timestamp: Timestamp) -> BTreeMap<SqlError, Diff> {
-        let mut counts = self.base.clone();
-        for (error, diff) in self.snapshot_diffs.range(timestamp..).flat_map(|(_, diffs)| diffs) {
-            add_error(&mut counts, error, -diff);
-        }
-        for (_, error, diff) in self.changes.iter().take_while(|change| change.0 <= timestamp) {
-            add_error(&mut counts, error, *diff);
-        }
+        let mut counts = self.latest.clone();
+        self.list_later_changes(timestamp).for_each(|(error, diff)| add_error(&mut counts, error, -diff));
         counts
+    }
+
+    /// Returns the least of [`Self::get_errors`] less `undone_changes`. Its cost does not grow with the errors that are
+    /// unchanged since then.
+    pub fn find_first_error<'a>(
+        &'a self,
+        timestamp: Timestamp,
+        undone_changes: impl Iterator<Item = (&'a SqlError, Diff)>,
+    ) -> Option<&'a SqlError> {
+        let mut later_counts = BTreeMap::<&SqlError, Diff>::new();
+        for (error, diff) in self.list_later_changes(timestamp).chain(undone_changes) {
+            *later_counts.entry(error).or_default() += diff;
+        }
+        let is_present = |error: &&SqlError| {
+            self.latest.get(*error).copied().unwrap_or(0) != later_counts.get(error).copied().unwrap_or(0)
+        };
+        self.latest.keys().find(is_present).into_iter().chain(later_counts.keys().copied().find(is_present)).min()
+    }
+
+    fn list_later_changes(&self, timestamp: Timestamp) -> impl Iterator<Item = (&SqlError, Diff)> {
+        let compacted = self.snapshot_diffs.range(timestamp..).flat_map(|(_, diffs)| diffs);
+        let recent = self.changes.iter().rev().take_while(move |change| change.0 > timestamp);
+        compacted.map(|(error, diff)| (error, *diff)).chain(recent.map(|(_, error, diff)| (error, *diff)))
     }
 
     /// Keeps only the times from `since` and the ascending `snapshots` below it readable.
@@ -55,7 +76,6 @@ impl ErrorHistory {
             diffs.iter().for_each(|(error, diff)| self.add_snapshot_diff(snapshots, timestamp, error, *diff));
         }
         while let Some((timestamp, error, diff)) = self.changes.pop_front_if(|change| change.0 <= since) {
-            add_error(&mut self.base, &error, diff);
             self.add_snapshot_diff(snapshots, timestamp, &error, diff);
         }
         if self.changes.is_empty() {
@@ -71,5 +91,19 @@ impl ErrorHistory {
         if diffs.is_empty() {
             self.snapshot_diffs.remove(&snapshot);
         }
+    }
+}
+
+impl Partition {
+    /// Returns the error with which a read at `timestamp` fails. Unlike a scan, it copies no other error.
+    pub fn find_first_error(&self, timestamp: Timestamp) -> Result<Option<SqlError>, ReadError> {
+        let state = self.state.read();
+        let index_timestamp = self.check_readable(&state, timestamp)?;
+        if index_timestamp == timestamp && state.errors.is_empty_from(timestamp) {
+            return Ok(None);
+        }
+        let undo_blocks = state.changelog.iter_between(timestamp, index_timestamp + 1);
+        let undone_changes = undo_blocks.flat_map(|block| block.get_errors()).map(|(error, diff)| (error, *diff));
+        Ok(state.errors.find_first_error(index_timestamp, undone_changes).cloned())
     }
 }

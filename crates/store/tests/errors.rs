@@ -49,6 +49,7 @@ fn every_readable_time_keeps_its_errors() {
             for time in snapshots.iter().copied().chain(since..=timestamp) {
                 let errors = partition.read(time, &Selection::All, |_, _| ()).unwrap();
                 assert_eq!(errors, expected[time as usize], "seed {seed}, time {time}");
+                assert_eq!(partition.find_first_error(time).unwrap().as_ref(), errors.first().map(|(error, _)| error));
                 assert!(errors.is_empty() || partition.try_lookup(time, &Selection::All, 10).unwrap().is_none());
             }
         }

@@ -102,8 +102,9 @@ impl SkippingDataflow {
     /// a recomputation, whichever source is the expensive one.
     async fn step_over_backlog(&mut self, timestamp: Timestamp) -> Result<bool, PipelineError> {
         assert!(timestamp > self.timestamp, "a step from {} ends at {timestamp}", self.timestamp);
-        // The sources change at a replacement.
-        if self.pipeline.has_earlier_definition() {
+        // The sources change at a replacement. Each change of a temporal filter needs a step of its own.
+        let has_wakeup = self.pipeline.get_next_wakeup().is_some_and(|wakeup| wakeup < timestamp);
+        if self.pipeline.has_earlier_definition() || has_wakeup {
             return Ok(false);
         }
         let mut sources = BTreeMap::<usize, NetChanges>::new();

@@ -253,6 +253,9 @@ fn read_without_waiting(replica: &Replica, timestamp: Timestamp, peek: &Peek) ->
     {
         return Ok(Progress::Finished(check_size(rows.get_byte_size(), max_bytes).map(|()| rows).into()));
     }
+    if let Some(error) = replica.read_store(|store| store.find_first_error(timestamp))? {
+        return Ok(Progress::Finished(Outcome::Failed(error)));
+    }
     let start_job = || {
         Ok(ScanJob::new(replica.start_scan(timestamp, selection.clone())?, peek.is_ordered(), plan.clone(), max_bytes))
     };
@@ -292,7 +295,9 @@ pub(crate) fn read_bounded(
 ) -> Option<RowBatch> {
     if let Some(rows) = look_up_keys(store, timestamp, peek, entry_limit) {
         return apply_plan(rows, peek);
-    } else if matches!((&peek.selection, &peek.plan), (Selection::Keys { .. }, None)) {
+    } else if matches!((&peek.selection, &peek.plan), (Selection::Keys { .. }, None))
+        || store.find_first_error(timestamp).ok()?.is_some()
+    {
         return None;
     }
     let mut job = ScanJob::new(

@@ -16,8 +16,9 @@ use tidemark_repr::{Row, SqlError, SqlResult, SqlState};
 use super::Session;
 use super::context::borrow_context;
 use super::portal::RowSource;
-use super::query::{QueryRequest, ReadScope, build_statement_context};
+use super::query::{QueryRequest, ReadScope, add_wait_cause, build_statement_context};
 use super::snapshot::StatementSnapshot;
+use crate::connection::Connection;
 use crate::producer::Producer;
 use crate::protocol::CommandTag;
 use crate::security::redaction::redact_error;
@@ -30,11 +31,19 @@ type Chunk = (Vec<Row>, MemoryReservation);
 /// The rows of a query that have not been computed yet.
 pub struct ResultStream {
     chunks: Producer<Chunk>,
+    /// What the production of the next chunk waits for.
+    wait_report: Arc<WaitReport>,
     /// Tells the cursor that has [handed the stream over](Self::hand_over) that it has ended.
     completion: Option<oneshot::Sender<()>>,
 }
 
 impl ResultStream {
+    /// Returns the next chunk, or `None` at the end. An interruption of `connection` loses no rows.
+    async fn receive_chunk(&mut self, connection: &mut Connection) -> SqlResult<Option<Chunk>> {
+        let result = connection.wait_for(self.chunks.receive_item()).await;
+        result.map_err(|error| add_wait_cause(error, &self.wait_report))?
+    }
+
     /// Returns all further rows for a `FETCH ALL`. This stream then ends if they have been read, and fails otherwise.
     pub(super) fn hand_over(&mut self) -> Self {
         let (completion, mut outcome) = oneshot::channel();
@@ -45,6 +54,7 @@ impl ResultStream {
         });
         Self {
             chunks: std::mem::replace(&mut self.chunks, Producer::new(report_outcome)),
+            wait_report: self.wait_report.clone(),
             completion: Some(completion),
         }
     }
@@ -97,24 +107,30 @@ impl Session {
         let (catalog, user) = (snapshot.catalog.clone(), self.settings.bind_context.user.clone());
         let read_set = Arc::clone(&compiled.read_set);
         let redact = move |error| redact_error(error, &catalog, &user, &read_set);
-        let stream = self.connection.run_interruptibly(|| {
-            let (parameters, values, report) =
-                (parameters.unpack(), borrow_context!(self, timestamp), WaitReport::default());
-            let context = build_statement_context(frontend, snapshot, &parameters, &values, system_rows, &report);
-            let work = self.transaction.work.as_deref().filter(|_| scope != ReadScope::Historical);
+        let (values, wait_report) = (borrow_context!(self, timestamp), Arc::<WaitReport>::default());
+        let (work, unrecorded_work) = (self.transaction.work.as_deref(), Transaction::new(true));
+        let work = work.filter(|_| scope != ReadScope::Historical).unwrap_or(&unrecorded_work);
+        let start_stream = async {
+            let parameters = parameters.unpack();
+            let context = build_statement_context(frontend, snapshot, &parameters, &values, system_rows, &wait_report);
             let (source, page_bytes) = ((&frontend.source, &snapshot.catalog), frontend.config.get_page_bytes());
-            work.unwrap_or(&Transaction::new(true)).stream_query(query, &context, source, page_bytes).map_err(&redact)
-        })??;
+            work.stream_query(query, &context, source, page_bytes).await
+        };
+        let stream = self.connection.wait_for(start_stream).await?.map_err(&redact)?;
         let hold_history = || frontend.reads.hold_history(query.get_collections().iter().copied(), timestamp);
         let holds = (frontend.reads.hold_snapshot(timestamp), (scope == ReadScope::Historical).then(hold_history));
-        let chunks = futures::stream::try_unfold((stream, holds), |(mut stream, holds)| async move {
-            let Some(rows) = stream.produce_rows().await? else { return Ok(None) };
+        let state = (stream, wait_report.clone(), holds);
+        let chunks = futures::stream::try_unfold(state, |(mut stream, wait_report, holds)| async move {
+            let Some(rows) = stream.produce_rows(&wait_report).await? else { return Ok(None) };
             let memory = MemoryReservation::reserve_rows(&rows)?;
-            Ok(Some(((rows, memory), (stream, holds))))
+            Ok(Some(((rows, memory), (stream, wait_report, holds))))
         });
         let mut source = RowSource::new(compiled.columns.clone(), VecDeque::new(), CommandTag::Counted("SELECT"));
-        source.stream =
-            Some(Box::new(ResultStream { chunks: Producer::new(chunks.map_err(redact).fuse()), completion: None }));
+        source.stream = Some(Box::new(ResultStream {
+            chunks: Producer::new(chunks.map_err(redact).fuse()),
+            wait_report,
+            completion: None,
+        }));
         self.receive_chunk(&mut source, false).await?;
         Ok(source)
     }
@@ -123,7 +139,7 @@ impl Session {
     pub(super) async fn receive_chunk(&mut self, source: &mut RowSource, reads_ahead: bool) -> SqlResult<()> {
         let Some(stream) = &mut source.stream else { return Ok(()) };
         (source.rows, source.memory) = Default::default();
-        match self.connection.wait_for(stream.chunks.receive_item()).await?? {
+        match stream.receive_chunk(&mut self.connection).await? {
             Some((rows, memory)) => {
                 (source.rows, source.memory) = (rows.into(), memory);
                 if reads_ahead {
@@ -149,7 +165,7 @@ impl Session {
                 return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message).with_hint("Fetch fewer rows, or ALL."));
             }
             source.memory.resize(*buffered_bytes)?;
-            match self.connection.wait_for(stream.chunks.receive_item()).await?? {
+            match stream.receive_chunk(&mut self.connection).await? {
                 Some((rows, memory)) => {
                     *buffered_bytes += rows.iter().map(measure_row).sum::<usize>();
                     source.rows.extend(rows);

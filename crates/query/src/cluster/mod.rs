@@ -16,6 +16,7 @@
 mod error_check;
 mod prefetch;
 mod recompute;
+mod scan;
 mod sequences;
 
 use std::collections::HashMap;
@@ -23,6 +24,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 pub use self::prefetch::SessionPrefetch;
+pub(crate) use self::scan::ClusterScan;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use tidemark_catalog::Catalog;
@@ -34,12 +36,12 @@ use tidemark_repr::{CollectionId, NodeId, PartitionId, RowBatch, SqlResult, Time
 use tidemark_timeline::{ChangeTracker, Cut, FrontierSummary};
 use tokio::sync::broadcast;
 
-use self::recompute::{LookupPlan, Recomputer};
+use self::recompute::{Failure, LookupPlan, Recomputer};
 use crate::source::require_result;
-use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext};
+use crate::{KeyedPeek, ReadSource, RebuildPeeks, StatementContext, WaitReport};
 
-/// A delayed call checks this many times whether step 1 or 3 has come to apply, at doubling intervals.
-const MAX_CHECK_COUNT: u32 = 8;
+/// A delayed call checks whether step 1 or 3 has come to apply, at intervals that double from the hedge delay up to this.
+const MAX_CHECK_INTERVAL_MS: u64 = 1000;
 /// Bounds the cache of base tables. A full one is cleared.
 const MAX_CACHED_VIEW_COUNT: usize = 16_384;
 /// A wait report names at most this many collections.
@@ -117,7 +119,8 @@ impl ReportingCall<'_> {
 impl Drop for ReportingCall<'_> {
     fn drop(&mut self) {
         if !self.is_finished {
-            self.state.report_wait(self.context, self.call.get_pending());
+            let StatementContext { catalog, timestamp, wait_report, .. } = *self.context;
+            self.state.report_wait(catalog, timestamp, wait_report, self.call.get_pending());
         }
     }
 }
@@ -210,15 +213,50 @@ impl ClusterSource {
         mut keyed: KeyedPeek,
         plan: Option<Arc<LookupPlan>>,
     ) -> SqlResult<RowBatch> {
-        keyed.peek.unchanged_since = self.state.find_unchanged_since(context, keyed.peek.partition);
+        let partition = keyed.peek.partition;
+        let find_unchanged_since = || self.state.find_unchanged_since(context.catalog, context.timestamp, partition);
+        keyed.peek.unchanged_since = find_unchanged_since();
         let mut call = self.send_peeks(context, vec![keyed.peek.clone()]);
-        let recomputation = async { self.state.recomputer.answer_peek(plan.as_ref()?, &keyed, context, self).await };
+        let late_step_one = async {
+            let mut attempt = 0;
+            loop {
+                tokio::time::sleep(self.state.advance_check_interval(&mut attempt)).await;
+                if let unchanged_since @ Some(_) = find_unchanged_since() {
+                    let peek = Peek { unchanged_since, ..keyed.peek.clone() };
+                    return Box::pin(self.peeks.peek_all(context.timestamp, vec![peek]).wait()).await;
+                }
+            }
+        };
+        let recomputation = async { self.recompute_peek(context, &keyed, plan.as_ref()?).await };
         let result = tokio::select! {
-            batches = call.wait() => batches.and_then(|mut batches| require_result(batches.pop())),
-            Some(batch) = recomputation => Ok(batch),
+            batches = call.wait() => batches,
+            batches = late_step_one, if keyed.peek.unchanged_since.is_none() => batches,
+            Some(batch) = recomputation => Ok(vec![batch]),
         };
         call.is_finished = true;
-        result
+        require_result(result?.pop())
+    }
+
+    /// Recomputes `keyed` until that succeeds. Returns `None` once it is known to fail at the timestamp of `context`.
+    async fn recompute_peek(
+        &self,
+        context: &StatementContext<'_>,
+        keyed: &KeyedPeek,
+        plan: &LookupPlan,
+    ) -> Option<RowBatch> {
+        let (recomputer, mut attempt) = (&self.state.recomputer, 0);
+        loop {
+            match recomputer.answer_peek(plan, keyed, context, self).await {
+                Err(Failure::Suspended) => {}
+                result => return result.ok(),
+            }
+            loop {
+                tokio::time::sleep(self.state.advance_check_interval(&mut attempt)).await;
+                if !recomputer.is_suspended(keyed) && self.peeks.try_spend_fallback() {
+                    break;
+                }
+            }
+        }
     }
 
     /// Waits for a delayed `call`, and restarts its round if step 1 or 3 applies to a pending peek. The peeks
@@ -230,7 +268,8 @@ impl ClusterSource {
         marked: Vec<PartitionId>,
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> SqlResult<Vec<RowBatch>> {
-        for attempt in 0..MAX_CHECK_COUNT {
+        let mut attempt = 0;
+        loop {
             let pending: Vec<PartitionId> =
                 call.call.get_pending().into_iter().map(|(partition, _)| partition.get_logical_id()).collect();
             let lagging = self.state.load_lagging_replicas();
@@ -247,12 +286,11 @@ impl ClusterSource {
                     result = round => result,
                 };
             }
-            let interval = Duration::from_millis(self.state.control.get_pace().get_hedge_delay_ms() << attempt);
+            let interval = self.state.advance_check_interval(&mut attempt);
             if let Ok(result) = tokio::time::timeout(interval, call.wait()).await {
                 return result;
             }
         }
-        call.wait().await
     }
 }
 
@@ -338,6 +376,13 @@ async fn follow_cuts(state: Weak<SourceState>, mut cuts: broadcast::Receiver<Arc
 }
 
 impl SourceState {
+    /// Returns the delay before the next check of a waiting read, and counts that in `attempt`.
+    fn advance_check_interval(&self, attempt: &mut u32) -> Duration {
+        let interval_ms = self.control.get_pace().get_hedge_delay_ms().max(1) << *attempt;
+        *attempt += u32::from(interval_ms < MAX_CHECK_INTERVAL_MS);
+        Duration::from_millis(interval_ms.min(MAX_CHECK_INTERVAL_MS))
+    }
+
     /// Returns what is known about lagging replicas, or `None` if there are none.
     fn load_lagging_replicas(&self) -> Option<LaggingReplicas> {
         let summary = Some(self.control.get_summary()).filter(|summary| !summary.is_empty())?;
@@ -355,17 +400,22 @@ impl SourceState {
         if lagging.can_answer(partition, context.timestamp) {
             return None;
         }
-        let unchanged_since = self.find_unchanged_since(context, partition);
+        let unchanged_since = self.find_unchanged_since(context.catalog, context.timestamp, partition);
         let sufficient_time = unchanged_since.unwrap_or(context.timestamp).min(lagging.recent_time);
         Some(LaggingRead { unchanged_since, needs_recomputation: !lagging.can_answer(partition, sufficient_time) })
     }
 
-    fn find_unchanged_since(&self, context: &StatementContext<'_>, partition: PartitionId) -> Option<Timestamp> {
-        let tables = self.find_base_tables(context.catalog, partition.collection)?;
+    fn find_unchanged_since(
+        &self,
+        catalog: &Catalog,
+        timestamp: Timestamp,
+        partition: PartitionId,
+    ) -> Option<Timestamp> {
+        let tables = self.find_base_tables(catalog, partition.collection)?;
         // The replacement of the view, or of one below it, counts as a write.
-        let changed_at = context.catalog.get_item(partition.collection)?.revision.changed_at;
-        let since = self.changes.read().find_unchanged_since(&tables, context.timestamp)?;
-        Some(since.max(changed_at)).filter(|since| *since <= context.timestamp)
+        let changed_at = catalog.get_item(partition.collection)?.revision.changed_at;
+        let since = self.changes.read().find_unchanged_since(&tables, timestamp)?;
+        Some(since.max(changed_at)).filter(|since| *since <= timestamp)
     }
 
     /// Returns the base tables of `collection` if it can change only when they do.
@@ -380,35 +430,42 @@ impl SourceState {
         cache.entry(key).or_insert_with(list_tables).clone()
     }
 
-    fn report_wait(&self, context: &StatementContext<'_>, mut pending: Vec<(PartitionId, Option<NodeId>)>) {
+    fn report_wait(
+        &self,
+        catalog: &Catalog,
+        timestamp: Timestamp,
+        wait_report: &WaitReport,
+        mut pending: Vec<(PartitionId, Option<NodeId>)>,
+    ) {
         let summary = self.control.get_summary();
         pending.dedup_by_key(|(partition, _)| partition.collection);
-        let describe = |(partition, node)| self.describe_wait(context, &summary, partition, node);
+        let describe = |(partition, node)| self.describe_wait(catalog, timestamp, &summary, partition, node);
         let descriptions: Vec<String> = pending.into_iter().filter_map(describe).take(MAX_REPORTED_COUNT).collect();
         if !descriptions.is_empty() {
-            context.wait_report.set_description(descriptions.join(", and "));
+            wait_report.set_description(descriptions.join(", and "));
         }
     }
 
     fn describe_wait(
         &self,
-        context: &StatementContext<'_>,
+        catalog: &Catalog,
+        timestamp: Timestamp,
         summary: &FrontierSummary,
         partition: PartitionId,
         node: Option<NodeId>,
     ) -> Option<String> {
-        let item = context.catalog.get_item(partition.collection)?;
+        let item = catalog.get_item(partition.collection)?;
         let subject = format!("{} {}", item.kind.get_type(), item.name);
         let metadata = self.control.get_metadata();
         let node = node.or_else(|| metadata.get_replicas(partition).first().copied());
         let Some(worker) = node.and_then(|node| metadata.get_node(node)) else {
             return Some(format!("{subject}, which is placed on no worker"));
         };
-        let now: Timestamp = self.control.get_published().timestamp.max(context.timestamp);
+        let now: Timestamp = self.control.get_published().timestamp.max(timestamp);
         let state = match summary.get_lagging_upper(partition, worker.id) {
             _ if summary.is_hydrating(partition, worker.id) => "is hydrating".to_owned(),
             Some(upper) => format!("lags by {} ms", now.saturating_sub(upper.max(item.created_at))),
-            None => format!("has not answered for {} ms", now - context.timestamp),
+            None => format!("has not answered for {} ms", now - timestamp),
         };
         Some(format!("{subject}, which {state} on worker {}", worker.name))
     }

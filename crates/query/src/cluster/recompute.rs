@@ -11,7 +11,7 @@ use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tidemark_catalog::{Catalog, Item};
 use tidemark_expr::ScalarExpr;
-use tidemark_repr::{CollectionId, Row, RowBatch, RowBatchBuilder, SqlResult, Timestamp, planted};
+use tidemark_repr::{CollectionId, Row, RowBatch, RowBatchBuilder, SqlResult, SqlState, Timestamp, planted};
 use tidemark_store::Columns;
 use tidemark_timeline::Backoff;
 use tokio::sync::{OnceCell, Semaphore};
@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use super::error_check::ErrorCheck;
 use crate::executor::{LoweringMode, Program};
+use crate::prepared::is_data_error;
 use crate::view_definition::{apply_peek_plan, evaluate_definition, find_definition, plan_definition};
 use crate::{KeyedPeek, ReadSource, StatementContext, Transaction, WaitReport};
 
@@ -28,7 +29,7 @@ const MAX_KEY_COUNT: usize = 128;
 const MEMORY_LIMIT_BYTES: usize = 16 << 20;
 /// The time budget of one task.
 const TIMEOUT: Duration = Duration::from_millis(250);
-/// How long a task that failed or exceeded a budget is not run again. The delay doubles with each further
+/// How long a task that exceeded a budget or met a fault is not run again. The delay doubles with each further
 /// failure, so a task that never fits its budget uses less than 1% of a core.
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(32));
 const MAX_CONCURRENT_KEY_COUNT: usize = 64;
@@ -49,7 +50,16 @@ enum Task {
     ErrorCheck(CollectionId),
 }
 
-type SharedResult = Arc<OnceCell<Option<RowBatch>>>;
+/// Why a recomputation has no answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Failure {
+    /// A row fails at its timestamp, or an input is compacted. That says nothing about other timestamps.
+    Final,
+    /// A task is suspended, and may succeed later.
+    Suspended,
+}
+
+type SharedResult = Arc<OnceCell<Result<RowBatch, Failure>>>;
 /// A view and the looked-up columns.
 type PlanKey = (CollectionId, Columns);
 
@@ -160,15 +170,27 @@ impl Recomputer {
         self.key_permits.lock().entry(view_count).or_insert_with(create_permits).clone()
     }
 
-    /// Answers `peek` with `plan`. Returns `None` on any failure; the view itself then decides.
+    /// Returns whether a task that `peek` needs is suspended.
+    pub(super) fn is_suspended(&self, peek: &KeyedPeek) -> bool {
+        let view = peek.peek.partition.collection;
+        let keys = peek.lookup.iter().flat_map(|(columns, keys)| keys.iter().map(move |key| (columns, key)));
+        let tasks = keys.map(|(columns, key)| Task::Key(view, columns.clone(), key.clone()));
+        tasks.chain([Task::ErrorCheck(view)]).any(|task| self.is_task_suspended(&task))
+    }
+
+    fn is_task_suspended(&self, task: &Task) -> bool {
+        self.suspensions.lock().get(task).is_some_and(Suspension::is_active)
+    }
+
+    /// Answers `peek` with `plan`. It returns no error of the view, because the view itself decides which it has.
     pub(super) async fn answer_peek(
         &self,
         plan: &LookupPlan,
         peek: &KeyedPeek,
         context: &StatementContext<'_>,
         source: &impl ReadSource,
-    ) -> Option<RowBatch> {
-        let (columns, keys) = peek.lookup.as_ref()?;
+    ) -> Result<RowBatch, Failure> {
+        let (columns, keys) = peek.lookup.as_ref().ok_or(Failure::Final)?;
         let (view, timestamp) = (peek.peek.partition.collection, context.timestamp);
         let wait_report = &WaitReport::default();
         let context = &StatementContext { memory_limit_bytes: MEMORY_LIMIT_BYTES, wait_report, ..*context };
@@ -186,7 +208,7 @@ impl Recomputer {
         for batch in batches {
             rows.push_batch(&batch?);
         }
-        apply_peek_plan(&peek.peek, rows.finish()).ok()
+        apply_peek_plan(&peek.peek, rows.finish()).map_err(|_| Failure::Final)
     }
 
     /// Returns the result of `task` at `timestamp`. Only the first of its readers runs its `work`.
@@ -195,15 +217,23 @@ impl Recomputer {
         task: Task,
         timestamp: Timestamp,
         work: impl Future<Output = SqlResult<RowBatch>>,
-    ) -> Option<RowBatch> {
-        if self.suspensions.lock().get(&task).is_some_and(Suspension::is_active) {
-            return None;
+    ) -> Result<RowBatch, Failure> {
+        if self.is_task_suspended(&task) {
+            return Err(Failure::Suspended);
         }
         let cell = self.find_shared_result(&task, timestamp);
         let evaluate = || async {
-            let rows = tokio::time::timeout(TIMEOUT, work).await.ok().and_then(Result::ok);
-            self.record_outcome(&task, rows.is_some());
-            if rows.as_ref().is_some_and(|rows| rows.get_byte_size() > MAX_CACHED_RESULT_BYTES)
+            let rows = match tokio::time::timeout(TIMEOUT, work).await {
+                Ok(Ok(rows)) => Ok(rows),
+                Ok(Err(error)) if is_data_error(&error) || error.state == SqlState::SNAPSHOT_TOO_OLD => {
+                    Err(Failure::Final)
+                }
+                _ => Err(Failure::Suspended),
+            };
+            let failure = rows.as_ref().err().copied();
+            self.record_outcome(&task, failure);
+            let is_large = rows.as_ref().is_ok_and(|rows| rows.get_byte_size() > MAX_CACHED_RESULT_BYTES);
+            if (is_large || failure == Some(Failure::Suspended))
                 && let Some(results) = self.results.lock().get_mut(&timestamp)
             {
                 results.remove(&task);
@@ -213,13 +243,17 @@ impl Recomputer {
         cell.get_or_init(evaluate).await.clone()
     }
 
-    fn record_outcome(&self, task: &Task, has_succeeded: bool) {
-        let outcome = if has_succeeded { "answered" } else { "failed" };
+    fn record_outcome(&self, task: &Task, failure: Option<Failure>) {
+        let outcome = if failure.is_none() { "answered" } else { "failed" };
         metrics::counter!("tidemark_view_recomputations_total", "outcome" => outcome).increment(1);
         let mut suspensions = self.suspensions.lock();
-        if has_succeeded {
-            suspensions.remove(task);
-            return;
+        match failure {
+            None => {
+                suspensions.remove(task);
+                return;
+            }
+            Some(Failure::Final) => return,
+            Some(Failure::Suspended) => {}
         }
         let mut backoff = match suspensions.get(task) {
             // The runs for several timestamps that fail together count once.

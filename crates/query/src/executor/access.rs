@@ -79,6 +79,8 @@ pub(super) struct AccessRequest<'a> {
     pub(super) is_join_selective: bool,
     /// The order of stored columns in which a limited number of rows is needed. Empty without one.
     pub(super) order: &'a [ColumnOrder],
+    /// Whether an index that provides `order` wins over every other.
+    pub(super) prefers_order: bool,
 }
 
 /// The merits of an access path, most important first.
@@ -106,7 +108,9 @@ impl AccessRequest<'_> {
             let candidates =
                 indexes.iter().flat_map(|index| [self.match_keys(index, uses_join), self.match_range(index)]);
             // Among equals, `max_by` returns the last, and the primary index should win.
-            candidates.flatten().rev().max_by(|left, right| left.0.cmp(&right.0))
+            let is_preferred = |rank: &Rank| self.prefers_order && rank.is_ordered;
+            let candidates = candidates.flatten().rev();
+            candidates.max_by(|(left, _), (right, _)| (is_preferred(left), left).cmp(&(is_preferred(right), right)))
         };
         let best = find_best(self.is_join_selective).or_else(|| find_best(true));
         best.unwrap_or_else(|| (Rank::default(), self.match_unindexed_keys().unwrap_or(Access::Scan)))

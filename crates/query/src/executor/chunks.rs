@@ -3,17 +3,19 @@
 use std::sync::Arc;
 
 use tidemark_catalog::Catalog;
-use tidemark_client::{PagedScan, concatenate_batches};
-use tidemark_expr::{ColumnOrder, ContextValue};
-use tidemark_protocol::peek::{Peek, Reduction};
+use tidemark_client::concatenate_batches;
+use tidemark_expr::{ColumnOrder, ContextValue, Mfp, ScalarExpr};
+use tidemark_protocol::peek::{PeekPlan, Reduction};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Datum, Key, Row, RowBatch, RowRef, SqlError, SqlResult, SqlState, Timestamp};
 
+use super::deferred_mfp::{apply_mfp, split_mfp};
 use super::execution::{ContextCache, Execution, unpack_parameters};
-use super::fetch::Fetch;
 use super::finishing::RowWindow;
 use super::linearity::StreamPlan;
 use super::rounds::complete_execution;
+use crate::cluster::ClusterScan;
+use crate::prepared::is_data_error;
 use crate::{ClusterSource, StatementContext, Transaction, WaitReport};
 
 /// The first page is this fraction of the largest, so that a cursor that is never fetched costs little.
@@ -47,7 +49,13 @@ pub struct QueryStream {
     source: ClusterSource,
     catalog: Arc<Catalog>,
     timestamp: Timestamp,
-    scan: PagedScan,
+    scan: ClusterScan,
+    /// What the frontend evaluates instead of the workers.
+    deferred_mfp: Option<Mfp>,
+    /// The columns of the rows of `scan` by which they are sorted.
+    order: Vec<ColumnOrder>,
+    /// Has no writes, and shares the read set of the statement's transaction.
+    reader: Transaction,
     /// Has the parameters, and after the first chunk the constant slots.
     template: Execution,
     /// The size of the constant slots, once they are filled.
@@ -61,38 +69,44 @@ pub struct QueryStream {
 }
 
 impl QueryStream {
-    /// Calls `record_fetch` for each fetch, with its parameters and peeks unless they depend on the chunk.
+    /// Records the scan in `reader` at once, and the other fetches when a chunk sends them.
     pub(crate) fn new(
         plan: &Arc<StreamPlan>,
         context: &StatementContext<'_>,
         (source, catalog): (&ClusterSource, &Arc<Catalog>),
         max_page_bytes: usize,
-        record_fetch: impl Fn(&Fetch, Option<(&[Datum<'_>], &[Peek])>),
+        reader: Transaction,
     ) -> SqlResult<Self> {
         let template =
             Execution::new(&plan.program, context.parameters.iter().copied(), context, &mut ContextCache::default())?;
         let (parameters, finishing) = (unpack_parameters(&template.parameters), &plan.program.finishing);
         let window = RowWindow::evaluate(&finishing.limit, &finishing.offset, &parameters)?;
-        let build_peeks = |fetch: &Fetch| {
-            let mut peeks = Vec::new();
-            fetch.build_peeks(&parameters, &[], context.memory_limit_bytes, &mut peeks).map(|()| peeks)
-        };
-        for (_, fetch) in plan.program.list_fetches() {
-            let peeks = fetch.key_slot.is_none().then(|| build_peeks(fetch)).transpose()?;
-            record_fetch(fetch, peeks.as_deref().map(|peeks| (&*parameters, peeks)));
+        let (scan, mut peeks, mut order) = (plan.get_scan(), Vec::new(), plan.order.clone());
+        scan.build_peeks(&parameters, &[], context.memory_limit_bytes, &mut peeks)?;
+        if reader.begin_reads() {
+            reader.record_fetch(scan, &parameters, &[], &peeks, context.timestamp);
         }
-        let mut peeks = build_peeks(plan.get_scan())?;
-        peeks
-            .iter_mut()
-            .flat_map(|peek| &mut peek.plan)
-            .for_each(|plan| Arc::make_mut(plan).reduction = Reduction::None);
+        let mut deferred_mfp = None;
+        // All peeks of a fetch have the same plan.
+        if let Some(mut mfp) = peeks.first().and_then(|peek| Some(peek.plan.as_ref()?.mfp.clone())) {
+            if window.has_limit() && mfp.list_scalars().any(ScalarExpr::can_fail) {
+                order.iter_mut().for_each(|item| item.column = mfp.projection[item.column]);
+                let (pushed, deferred) = split_mfp(&mfp);
+                (mfp, deferred_mfp) = (pushed, Some(deferred));
+            }
+            let plan = Arc::new(PeekPlan { mfp, reduction: Reduction::None });
+            peeks.iter_mut().for_each(|peek| peek.plan = Some(plan.clone()));
+        }
         drop(parameters);
         Ok(Self {
             plan: plan.clone(),
             source: source.clone(),
             catalog: catalog.clone(),
             timestamp: context.timestamp,
-            scan: source.get_peek_client().start_paged_scan(context.timestamp, peeks, plan.order.clone()),
+            scan: ClusterScan::new(source, catalog, context.timestamp, peeks, order.clone()),
+            deferred_mfp,
+            order,
+            reader,
             template,
             constant_bytes: None,
             window,
@@ -104,18 +118,24 @@ impl QueryStream {
     }
 
     /// Returns at least one further row, or `None` at the end. It is not cancel safe, and must not be called after an error.
-    pub async fn produce_rows(&mut self) -> SqlResult<Option<Vec<Row>>> {
+    ///
+    /// While the scan waits, `wait_report` has the cause.
+    pub async fn produce_rows(&mut self, wait_report: &WaitReport) -> SqlResult<Option<Vec<Row>>> {
         while !self.window.is_exhausted() {
-            self.fill_input().await?;
+            self.fill_input(wait_report).await?;
             if self.input.is_empty() {
                 break;
             }
             let mut later_input = self.input.clone();
-            let chunk = split_chunk(&mut later_input, self.chunk_bytes, &self.plan.order);
+            let chunk = split_chunk(&mut later_input, self.chunk_bytes, &self.order);
             let (row_count, half_bytes) = (chunk.len(), self.chunk_bytes.min(chunk.get_byte_size()).div_ceil(2));
-            let can_shrink = || split_chunk(&mut self.input.clone(), 1, &self.plan.order).len() < row_count;
-            let execution = match self.execute_chunk(chunk).await {
-                Err(error) if error.state == SqlState::OUT_OF_MEMORY && can_shrink() => {
+            let can_shrink = || split_chunk(&mut self.input.clone(), 1, &self.order).len() < row_count;
+            // The limit may end the result before the failing row.
+            let may_avoid = |error: &SqlError| {
+                error.state == SqlState::OUT_OF_MEMORY || (self.window.has_limit() && is_data_error(error))
+            };
+            let execution = match self.execute_chunk(chunk, wait_report).await {
+                Err(error) if may_avoid(&error) && can_shrink() => {
                     self.chunk_bytes = half_bytes;
                     continue;
                 }
@@ -138,13 +158,13 @@ impl QueryStream {
     }
 
     /// Reads one chunk if no input is left. The input stays empty only at the end of the scan.
-    async fn fill_input(&mut self) -> SqlResult<()> {
+    async fn fill_input(&mut self, wait_report: &WaitReport) -> SqlResult<()> {
         let (mut pages, mut input_bytes) = (Vec::new(), 0);
         if !self.input.is_empty() {
             return Ok(());
         }
         while 2 * input_bytes < self.chunk_bytes
-            && let Some(page) = self.scan.receive_rows(self.chunk_bytes.min(self.max_page_bytes)).await?
+            && let Some(page) = self.scan.receive_rows(self.chunk_bytes.min(self.max_page_bytes), wait_report).await?
         {
             input_bytes += page.get_byte_size();
             self.memory.resize(self.constant_bytes.unwrap_or(0) + input_bytes)?;
@@ -154,7 +174,10 @@ impl QueryStream {
         Ok(())
     }
 
-    async fn execute_chunk(&self, chunk: RowBatch) -> SqlResult<Execution> {
+    async fn execute_chunk(&self, mut chunk: RowBatch, wait_report: &WaitReport) -> SqlResult<Execution> {
+        if let Some(mfp) = &self.deferred_mfp {
+            chunk = apply_mfp(mfp.clone(), chunk, self.template.limit_bytes).await?;
+        }
         let (slot, has_constants) = (self.plan.get_scan().output, self.constant_bytes.is_some());
         let mut is_filled: Vec<_> =
             self.plan.is_constant.iter().map(|is_constant| *is_constant && has_constants).collect();
@@ -174,9 +197,9 @@ impl QueryStream {
             values: &values,
             system_rows: &[],
             memory_limit_bytes: execution.limit_bytes,
-            wait_report: &WaitReport::default(),
+            wait_report,
         };
-        complete_execution(&self.plan.program, execution, &Transaction::new(true), &context, &self.source).await
+        complete_execution(&self.plan.program, execution, &self.reader, &context, &self.source).await
     }
 
     /// Keeps the constant slots of the first `execution` for the later ones, and returns their size.

@@ -62,6 +62,11 @@ impl RowWindow {
         self.offset == 0 && batch.iter().try_fold(0, add_count).is_some_and(|row_count| row_count <= limit)
     }
 
+    /// Returns whether the window has an end.
+    pub(super) fn has_limit(&self) -> bool {
+        self.limit != usize::MAX
+    }
+
     /// Returns whether the window has no row.
     pub(super) fn is_exhausted(&self) -> bool {
         self.limit == 0
@@ -70,7 +75,9 @@ impl RowWindow {
     /// Makes it the window of the rows that follow `batch`.
     pub(super) fn skip_rows(&mut self, batch: &RowBatch) {
         let row_count = batch.iter().map(|(_, diff)| diff as usize).fold(0, usize::saturating_add);
-        self.limit = self.limit.saturating_sub(row_count.saturating_sub(self.offset));
+        if self.has_limit() {
+            self.limit = self.limit.saturating_sub(row_count.saturating_sub(self.offset));
+        }
         self.offset = self.offset.saturating_sub(row_count);
     }
 

@@ -3,6 +3,8 @@
 //! A program whose scan returns only some rows computes the query over just those rows, with its lookups restricted to
 //! their keys. If the scan reaches the output only as the source of pipelines, each output row derives from one of its rows.
 //! The results for the chunks of the scan then add up to the whole result.
+//!
+//! A restricted slot is computed again for each chunk, so it must not be volatile. The streamed lowering modes ensure that.
 
 use std::sync::Arc;
 
@@ -76,7 +78,8 @@ fn find_dependence(operation: &Operation, slots: &[Dependence]) -> Dependence {
 
 /// Returns the columns by which `scan` sorts the chunks for the result of `program`, if it does.
 fn find_chunk_order(program: &Program, scan: &Fetch) -> Option<Vec<ColumnOrder>> {
-    if program.finishing.order.is_empty() {
+    // A limit has no order if equalities fix all sort columns.
+    if program.finishing.order.is_empty() || scan.limit.as_ref().is_some_and(|limit| limit.order.is_empty()) {
         return Some(Vec::new());
     }
     // No other operator that passes a limit down is linear, so this is the order of the finishing.
@@ -86,7 +89,7 @@ fn find_chunk_order(program: &Program, scan: &Fetch) -> Option<Vec<ColumnOrder>>
 
 impl StreamPlan {
     /// Returns the plan for the first scan of `program` that has one.
-    pub(crate) fn new(program: &Arc<Program>) -> Option<Self> {
+    pub(super) fn new(program: &Arc<Program>) -> Option<Self> {
         // The choice between the two executions would reveal the size of hidden rows.
         let scans = program.rounds[0].fetches.iter().enumerate().take_while(|_| !program.has_hidden_rows);
         let is_aggregated = |scan: &Fetch| scan.plan.as_ref().is_some_and(|plan| plan.reduction != Reduction::None);
@@ -96,7 +99,7 @@ impl StreamPlan {
     }
 
     fn with_scan(program: &Arc<Program>, scan_index: usize, order: Vec<ColumnOrder>) -> Option<Self> {
-        let (mut slots, mut is_cheap) = (vec![Dependence::None; program.slot_count], true);
+        let (mut slots, mut is_cheap) = (vec![Dependence::None; program.slot_count], !program.reads_extra_rows);
         slots[program.rounds[0].fetches[scan_index].output] = Dependence::Linear;
         for round in &program.rounds {
             round.steps.iter().for_each(|step| slots[step.output] = find_dependence(&step.operation, &slots));

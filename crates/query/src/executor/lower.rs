@@ -29,6 +29,10 @@ use crate::hidden_rows::HiddenRows;
 pub(crate) enum LoweringMode {
     /// Everything possible is pushed to the workers.
     Pushdown,
+    /// Like `Pushdown`, but no volatile operator has a restricted input, so that a stream evaluates it once.
+    Streamed,
+    /// Like `Streamed`, but each collection is one read, in the requested order if an index has it, even if that reads more rows.
+    SingleScans,
     /// Tables return whole rows, which the transaction's own writes can replace.
     OwnWrites,
     /// No limit is pushed, so ties are broken exactly as in a dataflow.
@@ -40,6 +44,10 @@ pub(crate) enum LoweringMode {
 impl LoweringMode {
     pub(super) fn is_deterministic(self) -> bool {
         matches!(self, Self::Deterministic | Self::DeterministicOwnWrites)
+    }
+
+    fn is_streamed(self) -> bool {
+        matches!(self, Self::Streamed | Self::SingleScans)
     }
 }
 
@@ -91,6 +99,7 @@ pub(super) struct Lowering<'a> {
     bindings: HashMap<LocalId, Slot>,
     /// Fetches run once, so none may depend on an iteration.
     pub(super) is_in_recursion: bool,
+    has_dropped_restriction: bool,
 }
 
 /// Lowers `plan`, which `optimize` returned.
@@ -113,12 +122,13 @@ pub(crate) fn lower_query(
         system_slots: Vec::new(),
         bindings: HashMap::new(),
         is_in_recursion: false,
+        has_dropped_restriction: false,
     };
     let Finishing { order, limit, offset, .. } = finishing.clone();
     let limit = limit.is_some().then_some(RowLimit { order, limit, offset });
     let output = lowering.lower_to_slot(&plan, &Hints { restriction: None, limit })?;
 
-    let Lowering { steps, fetches, slot_rounds, system_slots, .. } = lowering;
+    let Lowering { steps, fetches, slot_rounds, system_slots, has_dropped_restriction, .. } = lowering;
     let mut rounds = Vec::new();
     rounds.resize_with(slot_rounds.iter().max().map_or(1, |last| last + 1), Round::default);
     steps.into_iter().for_each(|step| rounds[slot_rounds[step.output]].steps.push(step));
@@ -134,6 +144,7 @@ pub(crate) fn lower_query(
         output,
         finishing,
         has_hidden_rows: !hidden_rows.is_empty(),
+        reads_extra_rows: has_dropped_restriction || mode == LoweringMode::SingleScans,
     })
 }
 
@@ -165,7 +176,7 @@ fn replace_context_values(plan: &mut RelationExpr, finishing: &mut Finishing) ->
     (parameter_count, values)
 }
 
-fn has_volatile_scalar(plan: &RelationExpr) -> bool {
+pub(super) fn has_volatile_scalar(plan: &RelationExpr) -> bool {
     plan.list_scalars().into_iter().any(ScalarExpr::is_volatile)
 }
 
@@ -262,11 +273,19 @@ impl Lowering<'_> {
         if let Some(stream) = self.lower_fetch(plan, hints)? {
             return Ok(stream);
         }
+        let is_volatile = has_volatile_scalar(plan);
+        let unrestricted_hints;
+        let hints = if is_volatile && self.mode.is_streamed() && hints.restriction.is_some() {
+            self.has_dropped_restriction = true;
+            unrestricted_hints = Hints { restriction: None, limit: hints.limit.clone() };
+            &unrestricted_hints
+        } else {
+            hints
+        };
         let select_prefix = |input: &RelationExpr, keeps_rows| {
             let arity = input.get_arity();
             hints.map_columns(keeps_rows, |column| (column < arity).then_some(column))
         };
-        let is_volatile = has_volatile_scalar(plan);
         let stream = match plan {
             RelationExpr::Project { input, columns } => self
                 .lower_plan(input, &hints.map_columns(true, |column| Some(columns[column])))?

@@ -10,6 +10,7 @@
 mod access;
 mod budget;
 mod chunks;
+mod deferred_mfp;
 mod disjunction;
 mod execution;
 mod extrema;
@@ -27,6 +28,7 @@ mod pushdown;
 mod rounds;
 mod scratch;
 mod stream;
+mod stream_planning;
 mod text_prefix;
 
 pub(crate) use access::Access;
@@ -39,3 +41,4 @@ pub(crate) use order::is_produced_in_order;
 pub(crate) use prefix_join::{PREFIX_TOO_SHORT, PrefixJoin};
 pub(crate) use program::Program;
 pub(crate) use rounds::{Batch, execute_program};
+pub(crate) use stream_planning::plan_stream;

@@ -27,6 +27,8 @@ pub(crate) struct Program {
     pub(super) finishing: Finishing,
     /// Whether a slot can have rows that the role may not see.
     pub(super) has_hidden_rows: bool,
+    /// Whether it was lowered for a stream, and may read far more rows than the program for a whole execution.
+    pub(super) reads_extra_rows: bool,
 }
 
 /// Local steps, followed by the fetches that they enable.

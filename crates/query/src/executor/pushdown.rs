@@ -43,7 +43,7 @@ pub(super) fn extract_mfp(plan: &RelationExpr) -> Option<(CollectionId, Mfp)> {
 }
 
 /// Returns the predicates of `mfp` that read stored columns only, as a filter of whole rows.
-fn extract_filter(mfp: &Mfp) -> Mfp {
+pub(super) fn extract_filter(mfp: &Mfp) -> Mfp {
     let predicates = mfp.predicates.iter().filter(|predicate| reads_only(predicate, &(0..mfp.input_arity)));
     Mfp::new(mfp.input_arity).with_padding(mfp.padding.clone()).filter(predicates.cloned())
 }
@@ -143,7 +143,8 @@ impl<'a> Lowering<'a> {
     /// Returns the parts of `mfp` for the branches of an `OR`, if each of them has a better access path than the whole.
     fn find_split(&self, item: &Item, mfp: &Mfp, hints: &Hints<'_>) -> Option<Vec<Mfp>> {
         // A part can raise the error of a constant that a later branch suppresses in a dataflow.
-        list_splits(mfp).take_while(|_| !self.mode.is_deterministic()).find(|parts| {
+        let may_split = !self.mode.is_deterministic() && self.mode != LoweringMode::SingleScans;
+        list_splits(mfp).take_while(|_| may_split).find(|parts| {
             let rank = self.choose_access(item, mfp, hints).rank;
             !rank.is_unique && parts.iter().all(|part| self.choose_access(item, part, hints).rank > rank)
         })
@@ -274,11 +275,13 @@ impl<'a> Lowering<'a> {
             joined: stored.restriction.as_ref().map_or(&[], |restriction| &restriction.columns),
             is_join_selective: stored.restriction.as_ref().is_some_and(|restriction| restriction.is_selective),
             order: stored.limit.as_ref().map_or(&[], |limit| &limit.order),
+            prefers_order: self.mode == LoweringMode::SingleScans,
         };
         let (rank, access) = request.choose_access(self.catalog);
         let partition_columns = item.as_table().map_or(&[][..], |table| &table.partition_columns);
         let partition_values = partition_columns.iter().map(|column| request.find_value(*column).cloned()).collect();
-        if let Some(KeyList { columns, rows }) = KeyList::from_filter(mfp).filter(|_| !self.is_in_recursion) {
+        let allows_key_list = !self.is_in_recursion && self.mode != LoweringMode::SingleScans;
+        if let Some(KeyList { columns, rows }) = KeyList::from_filter(mfp).filter(|_| allows_key_list) {
             let (list_rank, access) =
                 AccessRequest { joined: &columns, is_join_selective: true, ..request }.choose_access(self.catalog);
             if list_rank > rank {

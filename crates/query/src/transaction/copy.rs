@@ -82,7 +82,7 @@ impl Transaction {
         if get_table(item)?.hidden_key.is_none() {
             insert.keys.add_rows(rows, item.get_key_columns(), &mut insert.file)?;
         }
-        self.reads.get_mut().spill_keys(item.id, &mut insert.file)
+        self.reads.lock().spill_keys(item.id, &mut insert.file)
     }
 
     /// Checks the batches of `insert` against each other, and buffers them.

@@ -46,7 +46,7 @@ pub struct Transaction {
     is_read_only: bool,
     writes: WriteBuffer,
     /// A rollback to a savepoint keeps the reads, because the client has seen their results.
-    reads: Mutex<ReadSet>,
+    reads: Arc<Mutex<ReadSet>>,
     clock_reads: Arc<ClockReads>,
     has_unrecorded_reads: AtomicBool,
     /// The catalog of the snapshot, once the transaction has DDL.
@@ -271,7 +271,7 @@ impl Transaction {
         }
         let deadline = self.get_deadline();
         let (mut read_set, (mut spilled_writes, mut writes)) =
-            (self.reads.into_inner(), self.writes.into_partition_writes());
+            (std::mem::take(&mut *self.reads.lock()), self.writes.into_partition_writes());
         let all_writes = spilled_writes.iter().map(|writes| &writes.header).chain(&writes);
         let used_relations = all_writes.map(|writes| writes.partition.collection).chain(read_set.list_relations());
         let mut relations: Vec<_> = used_relations.filter(|id| catalog.get_item(*id).is_some()).collect();

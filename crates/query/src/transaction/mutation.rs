@@ -197,7 +197,7 @@ impl Transaction {
         source: &impl ReadSource,
     ) -> SqlResult<MutationResult> {
         let (item, mut insert, mut row_count) = (&*mutation.table, BulkInsert::new(), 0);
-        while let Some(rows) = stream.produce_rows().await? {
+        while let Some(rows) = stream.produce_rows(context.wait_report).await? {
             row_count += rows.len() as u64;
             if let MutationKind::Insert(_) = mutation.kind {
                 let rows = fill_hidden_keys(item, rows);

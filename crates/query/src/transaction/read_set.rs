@@ -9,7 +9,7 @@ use tidemark_protocol::peek::Peek;
 use tidemark_protocol::write::{PartitionReads, SpillFile, SpilledKeys};
 use tidemark_repr::hash::HashSet;
 use tidemark_repr::memory::MemoryReservation;
-use tidemark_repr::{CollectionId, Key, PartitionId, SqlResult, Timestamp};
+use tidemark_repr::{CollectionId, Datum, Key, PartitionId, SqlResult, Timestamp};
 use tidemark_store::Selection;
 
 use crate::hidden_rows::ReadScope;
@@ -154,12 +154,28 @@ impl ReadSet {
             reads.keys.sort_unstable();
             reads.keys.dedup();
             if let Some(item) = catalog.get_item(reads.partition.collection).filter(|_| !reads.filters.is_empty()) {
+                reads.filters.iter_mut().for_each(|filter| inline_added_columns(filter, item.get_columns().len()));
                 reads.indexes = catalog.list_indexes(item.id).map(|(_, index)| index.columns.clone()).collect();
                 reads.indexes.push(item.get_key_columns().to_vec());
             }
         }
         (self.timestamp.unwrap_or_default(), self.tables.into_values().collect())
     }
+}
+
+/// Replaces the columns of `filter` from `column_count` on, which the transaction has added, with their padding.
+///
+/// The commit requires that the table still has `column_count` columns, so no other transaction has written them. A log
+/// would have to assume that a pending write keeps any value there.
+fn inline_added_columns(filter: &mut Mfp, column_count: usize) {
+    let (added_columns, padding) = (column_count..filter.input_arity, filter.padding.clone());
+    let inline_column = &mut |node: &mut ScalarExpr| {
+        if let Some(column) = node.as_column().filter(|column| added_columns.contains(column)) {
+            let index = (column + padding.count_columns()).checked_sub(added_columns.end);
+            *node = ScalarExpr::new_literal(index.map_or(Datum::Null, |index| padding.get_datum(index)));
+        }
+    };
+    filter.list_scalars_mut().for_each(|scalar| scalar.visit_mut(inline_column));
 }
 
 fn measure_keys(keys: &[Key]) -> usize {

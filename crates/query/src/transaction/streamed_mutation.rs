@@ -40,7 +40,7 @@ impl Transaction {
                 let (catalog, page_bytes) =
                     (context.catalog.clone().into(), MAX_PAGE_BYTES.min(memory_limit_bytes / 16));
                 Ok(SelectedRows::Streamed(
-                    self.stream_query(query, context, (cluster, &catalog), page_bytes.max(1))?.into(),
+                    Box::pin(self.stream_query(query, context, (cluster, &catalog), page_bytes.max(1))).await?.into(),
                 ))
             }
             (rows, _) => rows.map(SelectedRows::Whole),

@@ -1,7 +1,7 @@
 //! Starts queries whose rows are computed after their statement has returned.
 //!
-//! Such a query cannot see its transaction any more. So it starts only while that has no changes, and records at once
-//! everything that it may read.
+//! Such a query cannot see its transaction any more. So it starts only while that has no changes. It shares only the read
+//! set, to which each chunk adds its lookups before the client gets its rows.
 
 use std::sync::Arc;
 
@@ -10,7 +10,6 @@ use tidemark_repr::{SqlError, SqlResult};
 
 use super::Transaction;
 use crate::executor::QueryStream;
-use crate::hidden_rows::ReadScope;
 use crate::{ClusterSource, PreparedQuery, StatementContext};
 
 /// Whether the rows of a query can be computed a chunk at a time.
@@ -32,8 +31,6 @@ impl Transaction {
         match &query.stream_plan {
             None => Streamability::None,
             Some(_) if self.has_uncommitted_changes() => Streamability::None,
-            // The validation of a clock read needs the whole result.
-            Some(_) if query.clock_plan.is_some() && self.is_recording() => Streamability::None,
             Some(plan) if plan.is_cheap && query.gated_plan.is_none() => {
                 if plan.can_end_early() {
                     Streamability::EndsEarly
@@ -48,7 +45,7 @@ impl Transaction {
 
     /// Starts `query`, whose scan is read in pages of at most `max_page_bytes`. `catalog` is that of `context`. The caller
     /// must hold the timestamp for as long as the result exists.
-    pub fn stream_query(
+    pub async fn stream_query(
         &self,
         query: &PreparedQuery,
         context: &StatementContext<'_>,
@@ -58,11 +55,12 @@ impl Transaction {
         let plan = query.stream_plan.as_ref().filter(|_| self.get_streamability(query) != Streamability::None);
         let plan = plan.ok_or_else(|| SqlError::internal("the query cannot be streamed"))?;
         self.start_query(query, catalog)?;
-        let is_recording = self.begin_reads();
-        QueryStream::new(plan, context, (source, catalog), max_page_bytes, |fetch, peeks| match peeks {
-            _ if !is_recording => {}
-            Some((parameters, peeks)) => self.record_fetch(fetch, parameters, &[], peeks, context.timestamp),
-            None => self.reads.lock().add_peeks(&fetch.item, &[], ReadScope::Table, context.timestamp, || None),
-        })
+        if let Some(clock_plan) = query.clock_plan.as_ref().filter(|_| self.is_recording()) {
+            // The result is not known yet. One without rows or errors leaves out no bound.
+            let (parameters, result) = (context.parameters.iter().copied().collect(), Ok(Vec::new()));
+            Box::pin(self.record_clock_read(clock_plan, parameters, &result, context, source)).await?;
+        }
+        let reader = Self { reads: self.reads.clone(), ..Self::new(!self.begin_reads()) };
+        QueryStream::new(plan, context, (source, catalog), max_page_bytes, reader)
     }
 }

@@ -22,7 +22,7 @@ use tidemark_expr::{Comparison, ScalarExpr};
 use tidemark_protocol::peek::Peek;
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{CollectionId, Datum, Row, RowBatch, SqlError, SqlResult, SqlState, planted};
-use tidemark_sql::optimizer::optimize;
+use tidemark_sql::optimizer::optimize_subset;
 use tidemark_sql::optimizer::scalar::Constraint;
 use tokio::sync::OnceCell;
 
@@ -133,7 +133,9 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
             if !definition.list_collections().iter().any(is_view) {
                 continue;
             }
-            for input in optimize(definition.clone(), catalog).list_collections().into_iter().filter(is_view) {
+            for input in
+                optimize_subset(definition.clone(), Vec::new(), catalog).list_collections().into_iter().filter(is_view)
+            {
                 if self.checked_views.lock().contains(&input) || !visited.insert(input) {
                     continue;
                 }

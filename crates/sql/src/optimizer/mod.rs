@@ -61,8 +61,9 @@ pub fn optimize_dataflow(plan: RelationExpr, catalog: &Catalog) -> RelationExpr 
 }
 
 /// Optimizes the rows of a view's `definition` that pass `comparisons` of its columns with constants. They are exactly
-/// rows of the whole view, and raise no error that it lacks.
+/// rows of the whole view, and raise no error that it lacks. Like a dataflow, the plan can run at a time before `catalog`.
 pub fn optimize_subset(definition: RelationExpr, comparisons: Vec<ScalarExpr>, catalog: &Catalog) -> RelationExpr {
+    let catalog = &catalog.without_changed_constraints(definition.list_collections());
     run_passes(definition, catalog, false, |pushdown, plan| pushdown.push_comparisons(plan, comparisons))
 }
 

@@ -215,7 +215,7 @@ impl PagedScan {
         let (routing, links, peek) =
             (self.client.cluster.load_routing(), &self.client.page_links, &self.parts[index].peek);
         let find_refusal = |node| self.refusals.get(&peek.partition)?.iter().position(|(refuser, _)| *refuser == node);
-        let replicas = links.rank_replicas(&routing, peek.partition, self.timestamp);
+        let replicas = links.rank_replicas(&routing, peek.partition, peek.get_earliest_time(self.timestamp));
         let live_replicas = replicas.filter(|(_, node)| !is_node_down(&routing.metadata, *node));
         let (_, node) = live_replicas.min_by_key(|(rank, node)| (find_refusal(*node), *rank))?;
         let link = links.get_link(&routing.metadata, node)?;
