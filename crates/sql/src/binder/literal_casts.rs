@@ -4,10 +4,12 @@
 
 use std::ops::Range;
 
-use tidemark_expr::RelationExpr;
+use tidemark_catalog::Catalog;
+use tidemark_expr::{RelationExpr, ScalarExpr};
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Column, ScalarType};
 
+use crate::optimizer::optimize;
 use crate::parser::list_uncast_literals;
 
 /// The byte offset of the end of a literal, and the cast to insert there.
@@ -69,7 +71,59 @@ fn insert_casts(text: &str, casts: &[Cast]) -> String {
     rewritten + &text[start..]
 }
 
+/// Returns a form of `plan` that does not show where its constants are converted, which `UNION` does above their select list.
 fn fold_constants(mut plan: RelationExpr) -> RelationExpr {
-    plan.visit_mut(&mut |operator| operator.list_scalars_mut().into_iter().for_each(|scalar| scalar.fold()));
-    plan
+    inline_constants(&mut plan);
+    optimize(plan, &Catalog::default())
+}
+
+fn inline_constants(plan: &mut RelationExpr) {
+    plan.list_inputs_mut().into_iter().for_each(inline_constants);
+    let RelationExpr::Map { input, expressions } = plan else { return };
+    for expression in std::mem::take(expressions) {
+        if let RelationExpr::Values { rows, arity } = &mut **input
+            && expressions.is_empty()
+            && rows.iter().flatten().all(|value| value.as_literal().is_some())
+        {
+            rows.iter_mut().for_each(|row| row.push(substitute_literals(&expression, |index| row.get(index))));
+            *arity += 1;
+            continue;
+        }
+        let find_value = |index: usize| match index.checked_sub(input.get_arity()) {
+            Some(earlier_index) => expressions.get(earlier_index),
+            None => find_definition(input, index),
+        };
+        let expression = substitute_literals(&expression, find_value);
+        expressions.push(expression);
+    }
+    if expressions.is_empty() {
+        *plan = input.take();
+    }
+}
+
+/// Returns the expression that computes the column `index` of `plan`, if one does for all rows.
+fn find_definition(plan: &RelationExpr, index: usize) -> Option<&ScalarExpr> {
+    match plan {
+        RelationExpr::Map { input, expressions } => match index.checked_sub(input.get_arity()) {
+            Some(own_index) => expressions.get(own_index),
+            None => find_definition(input, index),
+        },
+        RelationExpr::Project { input, columns } => find_definition(input, columns[index]),
+        RelationExpr::Filter { input, .. } => find_definition(input, index),
+        RelationExpr::Values { rows, .. } if rows.len() == 1 => rows[0].get(index),
+        _ => None,
+    }
+}
+
+/// Returns `expression` folded, with the columns replaced for which `find_value` has a literal.
+fn substitute_literals<'a>(
+    expression: &ScalarExpr,
+    find_value: impl Fn(usize) -> Option<&'a ScalarExpr>,
+) -> ScalarExpr {
+    let mut result = expression.clone();
+    result.replace_columns(|index| {
+        find_value(index).filter(|value| value.as_literal().is_some()).cloned().unwrap_or(ScalarExpr::Column(index))
+    });
+    result.fold();
+    result
 }

@@ -1,14 +1,16 @@
-//! The part of an upgrade that completes the records of views, and repairs those that the DDL of 86331099 has damaged.
+//! The part of an upgrade that completes the records of views, and repairs the definitions that the DDL of 86331099 has damaged.
 //!
 //! Format 2 recorded inputs only by name, and no release recorded the schemas of `regnamespace` literals. 86331099 could rename
 //! such an input, leave a view behind a change of its inputs, and keep a column type that rounds the view's result.
 
 use tidemark_catalog::{
-    Catalog, InputItem, Item, ItemKind, MaterializedView, SYSTEM_SCHEMAS, View, ViewEnvironment, ViewInput,
+    Catalog, CatalogOp, InputItem, Item, ItemKind, MaterializedView, SYSTEM_SCHEMAS, Table, View, ViewEnvironment,
+    ViewInput,
 };
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
 use super::Binder;
+use super::alter_table::rewrite_checks;
 use super::catalog_reader::CatalogReader;
 use super::dependents::{bind_for_analysis, keep_key};
 use super::schema_oids::{SchemaOids, recover_schema_oids};
@@ -42,6 +44,17 @@ pub(super) fn repair_plain_view(catalog: &Catalog, item: &Item) -> Option<View> 
     Some(View { columns, environment: Some(environment), ..stored.clone() }).filter(|view| view != stored)
 }
 
+/// Returns the operation that repairs the table `item`, if a whole-row reference in a check has a name that it had earlier.
+pub(super) fn repair_checks(catalog: &Catalog, item: &Item) -> Option<CatalogOp> {
+    let (stored, context) = (item.as_table().filter(|_| item.renamed_at > 0)?, BindContext::default());
+    let is_valid = |table: &Table| {
+        Binder::new(CatalogReader::new(catalog, &context), &context, "").rebind_table(item, table).is_ok()
+    };
+    let mut table = Box::new(stored.clone());
+    rewrite_checks(item, &mut table, &item.name.item, None).ok()?;
+    (!is_valid(stored) && is_valid(&table)).then_some(CatalogOp::AlterTable { id: item.id, table })
+}
+
 /// Returns the definition that this build gives the materialized view `item`.
 pub(super) fn replan_materialized_view(
     catalog: &Catalog,
@@ -52,21 +65,23 @@ pub(super) fn replan_materialized_view(
     let environment = identify_inputs(catalog, item, environment)?;
     let mut view = MaterializedView { environment: Some(environment.clone()), ..stored.clone() };
     // Without the columns that were added since, a plan that needs no correction equals the stored one.
-    let mut bound_catalog = catalog.restrict_columns(&stored.plan);
+    let rebind_restricted =
+        |view: &_| rebind_definition(&catalog.restrict_columns(&stored.plan), item, view, &environment);
     if item.revision.number == 0 {
-        return rebind_definition(&bound_catalog, item, &view, &environment);
+        return rebind_restricted(&view);
     }
     let (identified, context) =
         (Item { kind: ItemKind::MaterializedView(view.clone()), ..item.clone() }, BindContext::default());
+    let mut reads_added_columns = false;
     if let Ok((bound, binder)) = bind_for_analysis(catalog, &context, &identified) {
         view.columns = repair_columns(catalog, item, &bound)?;
-        if !binder.stored.widened_inputs.is_empty() {
-            bound_catalog = catalog.clone();
-        }
+        reads_added_columns = !binder.stored.widened_inputs.is_empty();
     }
-    // A plan that has missed the replacement of an input can lack columns that it needs now.
-    let mut view = rebind_definition(&bound_catalog, item, &view, &environment)
-        .or_else(|_| rebind_definition(catalog, item, &view, &environment))?;
+    // A plan that has missed a change of its inputs can lack columns that it needs now.
+    let mut view = match rebind_restricted(&view) {
+        Ok(view) if view.plan == stored.plan && !reads_added_columns => view,
+        _ => rebind_definition(catalog, item, &view, &environment)?,
+    };
     keep_key(item, &mut view);
     view.has_replaced_key |= view.key_columns != stored.key_columns;
     Ok(view)

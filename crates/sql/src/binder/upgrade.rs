@@ -12,7 +12,7 @@ use tidemark_repr::{SqlError, SqlResult, SqlState, TimeZone};
 
 use super::Binder;
 use super::catalog_reader::CatalogReader;
-use super::repair::{repair_plain_view, replan_materialized_view};
+use super::repair::{repair_checks, repair_plain_view, replan_materialized_view};
 use super::schema_oids::{SchemaOids, recover_schema_oids};
 use super::search_path::{enable_path, list_candidate_paths};
 use super::view::check_maintainable;
@@ -35,6 +35,7 @@ pub fn list_upgrade_operations(catalog: &Catalog, has_other_results: bool) -> Ve
             upgraded.apply(&operation, item.created_at).expect("the view exists");
             operations.push(operation);
         }
+        operations.extend(has_other_results.then(|| repair_checks(catalog, item)).flatten());
         let Some(stored) = item.as_materialized_view() else { continue };
         let replan = |environment| replan_materialized_view(&upgraded, item, stored, environment);
         let view = match &stored.environment {
@@ -160,8 +161,9 @@ fn rebind_with_schema_oids(
 /// The stored plan can be wrong, so it is no fallback.
 fn build_failing_definition(item: &Item, stored: &MaterializedView, cause: &SqlError) -> MaterializedView {
     let message = format!("this build refuses the query of materialized view {}: {}", item.name, cause.message);
-    let error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-        .with_hint("Check its query and its TIME ZONE in SHOW CREATE, and create the view again.");
+    let hint = "Check its query and its TIME ZONE in SHOW CREATE, and create the view again.";
+    let hint = cause.hint.as_ref().map_or_else(|| hint.to_owned(), |specific| format!("{hint} {specific}"));
+    let error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_hint(hint);
     MaterializedView { plan: build_failing_plan(stored.columns.len(), error), ..stored.clone() }
 }
 

@@ -167,3 +167,19 @@ fn a_stored_plan_has_the_barriers_of_its_owner() {
         assert!(has_barrier(&session, "v"), "{statements}");
     }
 }
+
+#[test]
+fn only_the_literals_that_were_real_get_a_cast_when_their_column_is_widened() {
+    for expected in [
+        "SELECT id FROM fees WHERE rate IN (0.1::real, 0.5, -0.7::real) AND rate < 0.3 AND note <> '0.1'",
+        "SELECT coalesce(rate, 0.1::real), round(id / 3.1, 2) FROM fees WHERE rate = ANY ('{0.1}'::real[]) ORDER BY 1",
+        "SELECT rate FROM fees UNION SELECT 0.1::real UNION VALUES (0.7::real), (0.3::real)",
+        "SELECT rate FROM fees EXCEPT SELECT 0.1::real FROM carriers WHERE id > 0.3",
+        "SELECT rate >= '0.7'::real FROM fees GROUP BY rate >= '0.7'::real ORDER BY rate >= '0.7'::real",
+    ] {
+        let (mut session, query) = (Session::new(), expected.replace("::real[]", "").replace("::real", ""));
+        let setup = format!("CREATE TABLE fees (id int, rate real, note text); CREATE VIEW v AS {query}");
+        session.execute(&format!("{setup}; ALTER TABLE fees ALTER rate TYPE float8")).unwrap();
+        assert_eq!(session.get_item("v").get_view_parts().unwrap().0, expected);
+    }
+}

@@ -129,3 +129,15 @@ fn a_view_that_rounds_its_result_or_reads_a_dropped_column_fails() {
         assert!(format_plan(&session).contains(cause), "{}", format_plan(&session));
     }
 }
+
+#[test]
+fn a_whole_row_check_gets_the_present_name_of_its_table() {
+    let mut session = Session::new();
+    session.execute("CREATE TABLE events (id int, CHECK (to_jsonb(events) ? 'id'))").unwrap();
+    let Item { id, name, .. } = session.get_item("events").clone();
+    let name = tidemark_catalog::QualifiedName { item: "logs".to_owned(), ..name };
+    session.catalog.apply(&CatalogOp::RenameItem { id, name }, 4000).unwrap();
+    session.assert_error("INSERT INTO logs VALUES (1)", "42703", "events");
+    session.catalog = upgrade_catalog(session.catalog);
+    session.execute("INSERT INTO logs VALUES (1)").unwrap();
+}

@@ -35,12 +35,14 @@ async fn the_literals_of_a_widened_column_keep_their_values() {
                  CREATE VIEW listed AS SELECT id, rate FROM fees WHERE rate = ANY ('{0.1,0.7}') OR rate IN (-0.3, 5); \
                  CREATE MATERIALIZED VIEW classes AS SELECT rate >= '0.7', count(*) FROM listed WHERE rate < 0.7 \
                  GROUP BY rate >= '0.7'; \
+                 CREATE VIEW rates AS SELECT rate FROM fees UNION SELECT 0.1 UNION VALUES (0.7); \
                  CREATE MATERIALIZED VIEW arrays AS SELECT array_agg(rate) FROM fees WHERE id = 1";
     query_rows(&client, setup).await;
     let classes = "TABLE classes ORDER BY 1";
     assert_eq!(query_rows(&client, classes).await, ["f|2", "t|1"]);
     query_rows(&client, "ALTER TABLE fees ALTER rate TYPE double precision").await;
     assert_eq!(query_rows(&client, classes).await, ["f|2", "t|1"]);
+    assert_eq!(query_rows(&client, "SELECT count(*) FROM rates").await, ["3"]);
     assert_eq!(query_rows(&client, "TABLE arrays").await, ["{0.10000000149011612}"]);
     let writes =
         "UPDATE fees SET rate = rate; INSERT INTO fees VALUES (4, DEFAULT); SELECT count(DISTINCT rate) FROM fees";
