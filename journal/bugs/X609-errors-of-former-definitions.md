@@ -9,4 +9,4 @@
 
 **Cost.** An error of a readable definition also loses its value while the subscriber is behind a hiding one.
 
-**Test.** `the_error_of_a_former_definition_omits_hidden_values` in `crates/tidemark/tests/live_changes/subscriber_privileges.rs`.
+**Test.** `the_error_of_a_former_definition_omits_hidden_values` in `crates/tidemark/tests/live_changes/subscriber_privileges.rs`. The statistics need a race, and have no test.

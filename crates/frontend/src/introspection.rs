@@ -130,6 +130,15 @@ impl RelationBuilder<'_> {
         self.metadata.catalog.may_read_inputs(self.user, id)
     }
 
+    /// Returns whether the role may read the tables of each definition from which a report on the view `id` can come.
+    fn may_read_recent_inputs(&self, id: CollectionId) -> bool {
+        let latest = &self.frontend.node.control.get_metadata().catalog;
+        let views = latest.list_transitive_dependencies(id);
+        let mut ends = views.iter().flat_map(|view| self.metadata.catalog.list_former_definitions(view.id));
+        latest.may_read_inputs(self.user, id)
+            && ends.all(|(end, _)| latest.rewind_to(end - 1).list_hidden_tables(&self.user.name, id).is_empty())
+    }
+
     fn may_read_all_data(&self) -> bool {
         self.metadata.catalog.may_read_all_data(self.user)
     }
@@ -302,7 +311,7 @@ impl RelationBuilder<'_> {
             let (Some(item), Some(layout)) = (catalog.get_item(id), metadata.layouts.get(&id)) else { continue };
             let (may_read_rows, may_read_inputs) = (self.may_read_rows(id), self.may_read_inputs(id));
             let row_count = metadata.list_partitions(id).map(count_rows).sum::<Option<u64>>().filter(|_| may_read_rows);
-            let error = statistics.error.as_deref().filter(|_| may_read_rows).map(|error| match may_read_inputs {
+            let error = statistics.error.as_deref().filter(|_| may_read_rows).map(|error| match may_read_inputs && self.may_read_recent_inputs(id) {
                 true => error,
                 false => "the view fails; its error can quote a table that this role may not read",
             });

@@ -67,8 +67,8 @@ impl Session {
         scope: ReadScope,
         max_buffered_bytes: usize,
     ) -> Vec<SqlResult<Vec<Row>>> {
-        for request in requests.clone() {
-            if let Err(error) = self.require_first_snapshots(request.compiled, snapshot.timestamp).await {
+        for request in requests.clone().filter(|_| scope != ReadScope::Historical) {
+            if let Err(error) = self.require_current_sources(request.compiled, snapshot.timestamp).await {
                 return requests.map(|_| Err(error.clone())).collect();
             }
         }

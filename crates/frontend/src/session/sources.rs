@@ -92,8 +92,10 @@ impl Session {
     pub(super) async fn wait_for_sources(&mut self, prepared: &Prepared, position: Position) -> SqlResult<()> {
         let has_recency = self.settings.has_real_time_recency;
         // A prepared statement can be older than the tables that its names mean now.
-        let catalog =
-            self.find_catalog().cloned().unwrap_or_else(|| self.frontend.node.control.get_metadata().catalog.clone());
+        let catalog = match self.find_catalog() {
+            None if !has_recency => self.frontend.node.control.get_metadata().catalog.clone(),
+            _ => self.resolve_catalog().await?,
+        };
         let plan = self.run_computation(|session| session.resolve_plan(prepared, &catalog)).await?;
         let compiled = plan.as_ref().unwrap_or(&prepared.compiled).get_row_source();
         let no_inputs = SourceInputs::default();
@@ -103,7 +105,7 @@ impl Session {
             Action::Select(select) => select.as_of.is_some(),
             action => matches!(action, Action::Subscribe(_)),
         };
-        let needs_timestamp = compiled.needs_timestamp() || matches!(compiled.action, Action::Ddl(_));
+        let needs_timestamp = compiled.needs_snapshot() || matches!(compiled.action, Action::Ddl(_));
         match self.transaction.snapshot.as_ref().filter(|_| !has_own_timestamp) {
             Some(snapshot) if snapshot.timestamp < loaded_at => Err(self.refuse_early_snapshot(loaded_at)),
             Some(_) if has_recency => self.check_awaited_sources(inputs),
@@ -119,15 +121,18 @@ impl Session {
     }
 
     /// Fails with 40001 if `compiled`, the plan that is about to run at `timestamp`, would read a table before its first
-    /// snapshot. It first waits for that, so a first statement can run again. DDL can have changed the plan since
-    /// [`Self::wait_for_sources`].
-    pub(super) async fn require_first_snapshots(&mut self, compiled: &Compiled, timestamp: Timestamp) -> SqlResult<()> {
+    /// snapshot, or a source that was not awaited. It first waits for that snapshot, so a first statement can run again. DDL
+    /// can have changed the plan since [`Self::wait_for_sources`].
+    pub(super) async fn require_current_sources(&mut self, compiled: &Compiled, timestamp: Timestamp) -> SqlResult<()> {
         if compiled.source_inputs.tables.is_empty() {
             return Ok(());
         }
         let loaded_at = self.find_load_time(&compiled.source_inputs).await?;
         if timestamp >= loaded_at {
-            return Ok(());
+            return match self.settings.has_real_time_recency {
+                true => self.check_awaited_sources(&compiled.source_inputs),
+                false => Ok(()),
+            };
         }
         self.transaction.is_snapshot_before_sources = true;
         Err(self.refuse_early_snapshot(loaded_at))
@@ -200,7 +205,7 @@ impl Session {
         position: Position,
     ) -> SqlResult<()> {
         // The later statements of a transaction read at the same timestamp, and can name any source.
-        let is_last = self.transaction.block == Block::Implicit && self.wait_and_test_last_statement(position).await?;
+        let is_last = self.transaction.block == Block::Implicit && self.pending_reads.is_empty() && self.wait_and_test_last_statement(position).await?;
         self.timeline.discard_oracle_answer();
         let metadata = self.frontend.node.control.get_metadata();
         let sources = metadata.catalog.get_sources().list_sources();

@@ -235,7 +235,7 @@ impl Session {
     ) -> SqlResult<MutationResult> {
         let snapshot = self.ensure_snapshot().await?;
         let compiled = self.resolve_plan(prepared, &snapshot.catalog)?;
-        self.require_first_snapshots(&compiled, snapshot.timestamp).await?;
+        self.require_current_sources(&compiled, snapshot.timestamp).await?;
         let system_rows = match &compiled.action {
             Action::Mutate { mutation, .. } => {
                 let is_read = !mutation.get_query().get_collections().is_empty();

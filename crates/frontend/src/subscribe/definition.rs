@@ -158,11 +158,14 @@ impl SubscribedQuery {
         versions.filter(|(old, new)| old.revision.definition_number != new.revision.definition_number)
     }
 
-    /// Returns the time of a redefinition after `timestamp` that can need another plan, and whose catalog is evicted.
+    /// Returns the time of a redefinition or a swap after `timestamp` that can need another plan, and whose catalog is evicted.
     fn find_evicted_change(&self, latest: &Catalog, timestamp: Timestamp) -> Option<Timestamp> {
         let oldest = (timestamp < latest.get_history_since()).then(|| latest.rewind_to(latest.get_history_since()))?;
-        let changed = self.list_redefined_items(&oldest).filter(|(old, new)| !is_plan_independent(old, new));
-        changed.map(|(_, new)| new.revision.defined_at).filter(|defined_at| *defined_at > timestamp).min()
+        let changed = self
+            .list_redefined_items(&oldest)
+            .filter(|(old, new)| !is_plan_independent(old, new) || new.get_columns_timestamp() > timestamp);
+        let swapped_at = self.compiled.read_set.find_replacing_item(&oldest).map(|item| item.renamed_at);
+        changed.map(|(_, new)| new.revision.defined_at).chain(swapped_at).filter(|time| *time > timestamp).min()
     }
 
     /// Returns the first time at which a materialized view has more columns than its stream expects.
