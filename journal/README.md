@@ -295,6 +295,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C291: a view that enlarges its rows never hydrates on a slow link](bugs/C291-large-snapshot-chunk-never-arrives.md)
 - [C292: a frontend misses the report of lost cuts](bugs/C292-frontend-misses-the-report-of-lost-cuts.md)
 - [C655: a resume token from before a rename is refused under every name](bugs/C655-token-across-a-rename.md)
+- [C656: with asyncpg's messages, a resume across a new column gives 72000](bugs/C656-described-resume-fails-after-a-new-column.md)
 - [C657: SET CLUSTER hides a view's history from later grantees](bugs/C657-set-cluster-hides-history.md)
 - [C658: a subscriber does not follow a swap to an equal plain view](bugs/C658-swap-to-an-equal-view.md)
 - [C661: one failing row blocks ALTER](bugs/C661-failing-row-blocks-alter.md)
@@ -353,6 +354,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D622: a change of a dbt model's materialization destroys the retained history of its dependents](bugs/D622-dbt-materialization-change-drops-dependents.md)
 - [D623: `dbt build --full-refresh` destroys the retained history of the models below a seed](bugs/D623-dbt-full-refresh-drops-live-models.md)
 - [D751: a backup succeeds despite a gap in an archive, and calls itself intact](bugs/D751-backup-does-not-report-gaps.md)
+- [D785: With `initialize = true` left in the configuration, coordinators that lose all disks serve an empty deployment](bugs/D785-initialize-starts-empty-deployment.md)
+- [D786: A rollback of the coordinators before the first ingest worker has joined drops acknowledged DDL](bugs/D786-rollback-before-first-ingest-worker.md)
 - [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
 - [K2: damage to the last fsynced batch passes for a torn tail](bugs/K2-damaged-last-batch.md)
 - [K3: a forced rejoin of a coordinator on a rolled-back disk loses cuts](bugs/K3-forced-rejoin-on-an-old-disk.md)
@@ -492,6 +495,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W771: `real_time_recency` has no effect in a transaction that begins with `COPY FROM`](bugs/W771-transaction-with-copy-skips-recency.md)
 - [W772: a prepared statement reads a source's table as empty](bugs/W772-prepared-statement-reads-an-unloaded-table.md)
 - [W773: a waiting statement reads an empty table when its source is created again](bugs/W773-waiting-read-gets-an-empty-replacement.md)
+- [W780: after a short partition, a prepared statement skips both waits for its source](bugs/W780-late-catalog-skips-source-waits.md)
+- [W791: After an upgrade, archived times of a retained view give the new build's rows, and later the old ones again](bugs/W791-upgrade-changes-archived-rows.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)

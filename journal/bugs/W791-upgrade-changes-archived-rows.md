@@ -1,0 +1,29 @@
+# W791: After an upgrade, archived times of a retained view give the new build's rows, and later the old ones again
+
+## How it was found
+
+By reading `AS OF` each of 40 commits before and after an upgrade from a32ec70, with a view whose result differs between the builds (`'pg_class'::regclass::oid`, 1201 and 1259).
+
+## How it shows
+
+`TABLE report AS OF t`, for a time that the archives had before the upgrade, gives three answers in turn:
+
+| When | Rows |
+|---|---|
+| Under a32ec70 | `(1, 1201)` |
+| After the upgrade, still 12 s later | `(1, 1259)` |
+| After a later restart of the compute worker | `(1, 1201)` |
+
+This affected 7 of the 39 archived commits, those of the last 4 s. With a subscriber, a time 15 s older changed too. A restored backup has the old rows.
+The last archived time of each copy changes for good, because the new build writes its snapshot at that time (4 of 4 runs).
+A restart of all nodes without an upgrade changes nothing. The OID is the only differing result that was found for this upgrade; any later change of results, such as new time zone rules, has the same path.
+
+## The cause
+
+From reading the code. `select_as_of` (compute/src/view.rs:142) starts `--rebuild-lookback` before the present, and the replica replays the held times before that, whatever the archive has and whichever build wrote it.
+`plan_local_scan` (dataplane/src/history/reader.rs:234) answers from memory first. Only subscriptions check for two builds (frontend/src/subscribe/archive_check.rs).
+`copy_span` (dataplane/src/history/copier.rs) continues from the archive's last time, and stores the new snapshot at that time instead of the next.
+
+## State
+
+Open. It has no test yet, because it needs a running earlier release. No fix was tried. The view would have to start after the upgrade, and replay only the times after its archive.
