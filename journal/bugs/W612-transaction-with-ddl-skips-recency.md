@@ -8,7 +8,7 @@
 other one. So a path that still skips the wait gives an error instead of old rows.
 
 Putting the wait where the snapshot is taken was the first plan. That place does not know whether the statement is its transaction's last, so `DROP SOURCE` would have waited
-for its unreachable upstream.
+for its unreachable upstream. A string of two such statements then still failed, which an existing test showed, so DDL now skips a source that it cannot reach and does not read.
 
 **Cost.** With the setting, a block that begins with DDL waits for all running sources. Turning it on after a transaction's first query gives 25001 at the next read of a source.
 

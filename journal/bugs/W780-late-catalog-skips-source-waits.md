@@ -9,4 +9,5 @@ also gives 40001 if DDL during the wait has added a source.
 
 **Cost.** One more request to the oracle for each transaction with that setting.
 
-**Test.** None for the partition; the report's script was run.
+**Test.** None. The report's script no longer reaches its trigger, because the replacement in its set-up now waits for the snapshot
+([W614](W614-history-before-the-first-snapshot.md)). The part about recency was fixed by reading.

@@ -49,7 +49,7 @@ pub struct CatalogReadSet {
     pub system_reads: SystemReads,
     /// Whether the plan can depend on any part of the catalog.
     pub reads_whole_catalog: bool,
-    /// Whether the rows can contain the names of columns, as those of a whole-row reference do.
+    /// Whether the rows depend on the names of all columns, as those of a whole-row reference or a natural join do.
     pub reads_column_names: bool,
 }
 

@@ -311,9 +311,11 @@ impl RelationBuilder<'_> {
             let (Some(item), Some(layout)) = (catalog.get_item(id), metadata.layouts.get(&id)) else { continue };
             let (may_read_rows, may_read_inputs) = (self.may_read_rows(id), self.may_read_inputs(id));
             let row_count = metadata.list_partitions(id).map(count_rows).sum::<Option<u64>>().filter(|_| may_read_rows);
-            let error = statistics.error.as_deref().filter(|_| may_read_rows).map(|error| match may_read_inputs && self.may_read_recent_inputs(id) {
-                true => error,
-                false => "the view fails; its error can quote a table that this role may not read",
+            let error = statistics.error.as_deref().filter(|_| may_read_rows).map(|error| {
+                match may_read_inputs && self.may_read_recent_inputs(id) {
+                    true => error,
+                    false => "the view fails; its error can quote a table that this role may not read",
+                }
             });
             let partition_count =
                 self.may_inspect_collection(id).then(|| layout.get_current().get_range_count().into());

@@ -37,6 +37,19 @@ fn get_script_directory() -> PathBuf {
 }
 
 #[tokio::test]
+async fn valid_clauses_outside_the_subset_are_no_syntax_errors() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    for sql in [
+        "CREATE TABLE loads (weight int); ALTER TABLE loads ADD CHECK (weight < 9) NOT VALID",
+        "SELECT * FROM jsonb_to_recordset('[]') AS x(id int)",
+        "SELECT * FROM jsonb_to_recordset('[]') AS (id int)",
+    ] {
+        assert_eq!(crate::common::query_error(&client, sql).await.0, "0A000", "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn scripts_give_the_answers_of_postgres() {
     let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
     let endpoints = Endpoints { tidemark: cluster.get_url(0), postgres: postgres.get_url() };

@@ -53,7 +53,7 @@ impl ReadAccess {
             user: user.clone(),
             read_set: read_set.clone(),
             plan_catalog: catalog.without_history(),
-            position: 0,
+            position: catalog.get_change_timestamp(),
             position_catalog: catalog.without_history(),
             start_timestamp: catalog.get_current().get_change_timestamp(),
             query,
@@ -114,9 +114,9 @@ impl ReadAccess {
     /// Returns an `error` of the subscription as its role may see it now. It can come from any definition since the position.
     pub fn redact_error(&self, error: SqlError) -> SqlError {
         let latest = &self.control.get_metadata().catalog;
-        let first = std::iter::once(self.position_catalog.clone());
-        let catalogs =
-            first.chain(latest.list_catalogs_after(self.position.max(self.position_catalog.get_change_timestamp())));
+        let first = [self.position_catalog.clone(), latest.rewind_to(self.position.max(latest.get_history_since()))]
+            .into_iter();
+        let catalogs = first.chain(latest.list_catalogs_after(self.position));
         let error = redact_error(error, latest, &self.user, &self.read_set);
         if self.position < latest.get_history_since() && !latest.may_read_all_data(&self.user) {
             let oldest = latest.rewind_to(latest.get_history_since());

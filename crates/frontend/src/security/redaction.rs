@@ -19,17 +19,23 @@ pub fn redact_error(error: SqlError, catalog: &Catalog, user: &RoleIdentity, rea
     if !can_quote_inputs(error.state) {
         return error;
     }
-    let hides_data = |id| {
-        !catalog.contains_role(user)
-            || catalog.get_item(id).is_none()
-            || !catalog.list_hidden_tables(&user.name, id).is_empty()
-    };
     // An update evaluates the table's constraints on the stored values of the columns that it keeps.
     let reads_rows = |privilege| matches!(privilege, Privilege::Select | Privilege::Update);
-    match read_set.list_privileges().find(|(id, privilege)| reads_rows(*privilege) && hides_data(*id)) {
+    match read_set.list_privileges().find(|(id, privilege)| reads_rows(*privilege) && hides_data(catalog, user, *id)) {
         Some((id, _)) => omit_values(error, catalog, user, id),
         None => error,
     }
+}
+
+/// Returns an `error` that a worker has reported for the view `id` of `catalog`, as `user` may see it.
+pub fn redact_view_error(error: SqlError, catalog: &Catalog, user: &RoleIdentity, id: CollectionId) -> SqlError {
+    if hides_data(catalog, user, id) { omit_values(error, catalog, user, id) } else { error }
+}
+
+fn hides_data(catalog: &Catalog, user: &RoleIdentity, id: CollectionId) -> bool {
+    !catalog.contains_role(user)
+        || catalog.get_item(id).is_none()
+        || !catalog.list_hidden_tables(&user.name, id).is_empty()
 }
 
 /// Returns `error` without the values that it can quote from the tables below the relation `id`.

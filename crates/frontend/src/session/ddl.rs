@@ -141,14 +141,20 @@ impl Session {
                 let committed =
                     self.transaction.snapshot.as_ref().and_then(|snapshot| snapshot.catalog.get_item(*view));
                 let wait = self.frontend.source.wait_for_views(timestamp, committed.map(|item| item.id));
-                self.connection.wait_for(wait).await??;
+                if let Err(error) = self.connection.wait_for(wait).await? {
+                    return Err(self.redact_view_error(error, &catalog, *view).await);
+                }
             }
         }
         Ok(None)
     }
 
     async fn prepare_step(&mut self, statement: &StepStatement) -> SqlResult<Arc<Prepared>> {
-        self.prepare_statement(&Parsed::new(statement.0.clone(), None), &[]).await
+        let prepared = self.prepare_statement(&Parsed::new(statement.0.clone(), None), &[]).await?;
+        if self.needs_revocation_check() {
+            self.wait_and_fail_if_revoked(&prepared).await?;
+        }
+        Ok(prepared)
     }
 
     /// Hydrates the materialized views that `operations` replace, and appends the operation that switches to them.
@@ -160,7 +166,9 @@ impl Session {
         let staging = Staging::plan_staging(&self.frontend.node.control, operations, has_rows)?;
         if let Some(staging) = &staging {
             self.timeline.discard_oracle_answer();
-            self.connection.wait_for(staging.wait_until_hydrated(operations)).await??;
+            self.connection
+                .wait_for(staging.wait_until_hydrated(operations, &self.settings.bind_context.user))
+                .await??;
             operations.push(staging.build_commit_operation());
         }
         Ok(staging)

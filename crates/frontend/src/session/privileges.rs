@@ -7,11 +7,11 @@
 use std::borrow::Cow;
 
 use tidemark_catalog::{Catalog, Privilege, build_concurrent_ddl_error};
-use tidemark_repr::{SqlError, SqlResult, SqlState};
+use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
 
 use super::Session;
 use super::prepare::Prepared;
-use crate::security::redaction::redact_error;
+use crate::security::redaction::{redact_error, redact_view_error};
 use crate::statement::{Action, Compiled};
 
 impl Session {
@@ -66,7 +66,7 @@ impl Session {
 
     /// Fails unless the user may run `compiled`, a plan for the transaction's `catalog`, in the `latest` committed one.
     fn check_privileges(&self, compiled: &Compiled, catalog: &Catalog, latest: &Catalog) -> SqlResult<()> {
-        // The commit checks those of DDL.
+        // The commit checks those of DDL, and each of its steps that reads rows is checked by itself.
         let privileges = compiled.read_set.list_privileges().filter(|_| !matches!(compiled.action, Action::Ddl(_)));
         let user = &self.settings.bind_context.user.name;
         let is_superuser = latest.is_superuser(user);
@@ -86,6 +86,23 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Returns an `error` that a worker has reported for the `view` of `catalog`, as the user may see it now.
+    pub(super) async fn redact_view_error(
+        &mut self,
+        error: SqlError,
+        catalog: &Catalog,
+        view: CollectionId,
+    ) -> SqlError {
+        self.timeline.discard_oracle_answer();
+        match self.ask_oracle().await {
+            Ok(answer) => {
+                let catalog = catalog.clone().with_privileges_of(&answer.catalog);
+                redact_view_error(error, &catalog, &self.settings.bind_context.user, view)
+            }
+            Err(interruption) => interruption,
+        }
     }
 
     /// Returns an `error` of executing `compiled`, which is valid for `catalog`, as the user may see it.

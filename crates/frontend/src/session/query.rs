@@ -20,6 +20,7 @@ use super::parked_reads::narrow_holds;
 use super::portal::RowSource;
 use super::prepare::Prepared;
 use super::snapshot::{StatementSnapshot, TimestampRequest};
+use super::sources::SourceInputs;
 use crate::introspection::build_runtime_rows;
 use crate::protocol::CommandTag;
 use crate::security::access::ReadAccess;
@@ -243,7 +244,10 @@ impl Session {
         let catalog = self.select_historical_catalog(prepared, &current.catalog, current.timestamp, up_to)?;
         let compiled = self.resolve_plan(prepared, &catalog)?;
         self.check_readable(&current, &compiled.list_collections())?;
-        compiled.get_row_source().source_inputs.check_loaded_at(&current.catalog, current.timestamp)?;
+        // A subscription can run in a later catalog, in which a view has other inputs than at its start.
+        let earlier = self.frontend.rewound_catalogs.rewind_catalog(&current.catalog, current.timestamp);
+        SourceInputs::new(earlier.as_ref().unwrap_or(&current.catalog), &compiled.get_row_source().dependencies)
+            .check_loaded_at(&current.catalog, current.timestamp)?;
         Ok((StatementSnapshot { timestamp: current.timestamp, catalog }, current.hold))
     }
 

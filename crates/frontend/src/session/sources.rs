@@ -74,9 +74,11 @@ impl SourceInputs {
 }
 
 impl Session {
-    /// Returns whether [`Self::wait_for_sources`] must precede the execution of `compiled`.
+    /// Returns whether [`Self::wait_for_sources`] must precede the execution of `compiled`. If that statement can take a new
+    /// snapshot, the waits of earlier ones no longer count.
     #[inline]
-    pub(super) fn may_wait_for_sources(&self, compiled: &Compiled) -> bool {
+    pub(super) fn may_wait_for_sources(&mut self, compiled: &Compiled) -> bool {
+        self.timeline.awaited_sources.take_if(|_| self.transaction.snapshot.is_none() && self.pending_reads.is_empty());
         let Compiled { source_inputs, action, .. } = compiled.get_row_source();
         (!source_inputs.tables.is_empty() || self.settings.has_real_time_recency)
             && match action {
@@ -105,13 +107,13 @@ impl Session {
             Action::Select(select) => select.as_of.is_some(),
             action => matches!(action, Action::Subscribe(_)),
         };
-        let needs_timestamp = compiled.needs_snapshot() || matches!(compiled.action, Action::Ddl(_));
+        let is_ddl = matches!(compiled.action, Action::Ddl(_));
         match self.transaction.snapshot.as_ref().filter(|_| !has_own_timestamp) {
             Some(snapshot) if snapshot.timestamp < loaded_at => Err(self.refuse_early_snapshot(loaded_at)),
             Some(_) if has_recency => self.check_awaited_sources(inputs),
             Some(_) => Ok(()),
-            None if has_recency && needs_timestamp => {
-                Box::pin(self.wait_for_upstreams(inputs, loaded_at, position)).await
+            None if has_recency && (compiled.needs_snapshot() || is_ddl) => {
+                Box::pin(self.wait_for_upstreams(inputs, loaded_at, position, is_ddl)).await
             }
             None => {
                 self.timeline.raise_floor(loaded_at);
@@ -173,7 +175,7 @@ impl Session {
             return Ok(());
         }
         if self.settings.has_real_time_recency {
-            self.wait_for_upstreams(&SourceInputs::default(), 0, Position::InsideQuery).await?;
+            self.wait_for_upstreams(&SourceInputs::default(), 0, Position::InsideQuery, false).await?;
         }
         // Without a snapshot, an autocommit write can still run again.
         if self.transaction.block == Block::Implicit && !self.settings.has_real_time_recency {
@@ -203,23 +205,32 @@ impl Session {
         inputs: &SourceInputs,
         loaded_at: Timestamp,
         position: Position,
+        is_ddl: bool,
     ) -> SqlResult<()> {
         // The later statements of a transaction read at the same timestamp, and can name any source.
-        let is_last = self.transaction.block == Block::Implicit && self.pending_reads.is_empty() && self.wait_and_test_last_statement(position).await?;
+        let is_last = self.transaction.block == Block::Implicit
+            && self.pending_reads.is_empty()
+            && self.wait_and_test_last_statement(position).await?;
         self.timeline.discard_oracle_answer();
         let metadata = self.frontend.node.control.get_metadata();
         let sources = metadata.catalog.get_sources().list_sources();
         let sources = Vec::from_iter(
             sources.filter(|source| inputs.is_written_by(source) || (!is_last && source.error.is_none())),
         );
-        let waits = sources.iter().map(|source| self.frontend.sources.wait_for_upstream(source));
-        let timestamps = self.connection.wait_for(try_join_all(Vec::from_iter(waits))).await;
-        let timestamps = timestamps.map_err(|error| {
+        let frontend = &self.frontend;
+        let waits = sources.into_iter().map(async |source| match frontend.sources.wait_for_upstream(source).await {
+            // DDL can be the remedy for an unreachable upstream. A later read of that source fails instead.
+            Err(_) if is_ddl && !inputs.is_written_by(source) => Ok(None),
+            result => result.map(|timestamp| Some((source.progress_table, timestamp))),
+        });
+        let results = self.connection.wait_for(try_join_all(Vec::from_iter(waits))).await;
+        let results = results.map_err(|error| {
             error.with_detail("The statement was waiting for a source because of real_time_recency.")
         })??;
+        let (tables, timestamps): (BTreeSet<_>, Vec<_>) = results.into_iter().flatten().unzip();
         self.timeline.raise_floor(timestamps.into_iter().fold(loaded_at, Ord::max));
         if self.transaction.snapshot.is_none() {
-            self.timeline.awaited_sources = Some(sources.iter().map(|source| source.progress_table).collect());
+            self.timeline.awaited_sources = Some(tables);
         }
         Ok(())
     }

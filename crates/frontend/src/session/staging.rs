@@ -6,9 +6,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidemark_catalog::{Catalog, CatalogOp, Item, STAGING_LEASE_MS, StagedView, StagingOp, changes_query};
+use tidemark_catalog::{
+    Catalog, CatalogOp, Item, RoleIdentity, STAGING_LEASE_MS, StagedView, StagingOp, changes_query,
+};
 use tidemark_client::ControlClient;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
+
+use crate::security::redaction::redact_view_error;
 
 /// A lease survives the loss of two renewals.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(STAGING_LEASE_MS / 4);
@@ -20,6 +24,8 @@ pub(super) struct Staging {
     /// All materialized views that the transaction replaces.
     pub views: BTreeSet<CollectionId>,
     staged_views: Vec<StagedView>,
+    /// The catalog after the transaction.
+    next_catalog: Catalog,
 }
 
 impl Staging {
@@ -49,11 +55,12 @@ impl Staging {
                 staged_views.push(StagedView::new(token, item, &next, refuses_errors));
             }
         }
-        Ok(Some(Self { control: control.clone(), token, views, staged_views }))
+        Ok(Some(Self { control: control.clone(), token, views, staged_views, next_catalog: next.without_history() }))
     }
 
-    /// Waits until the staged definitions can take over, or until `operations` can no longer commit.
-    pub async fn wait_until_hydrated(&self, operations: &[CatalogOp]) -> SqlResult<()> {
+    /// Waits until the staged definitions can take over, or until `operations` can no longer commit. The error of a view is
+    /// redacted for `user`, who may not own that dependent.
+    pub async fn wait_until_hydrated(&self, operations: &[CatalogOp], user: &RoleIdentity) -> SqlResult<()> {
         let (mut metadata, mut checked_version) = (self.control.watch_metadata(), None);
         let mut renewals = tokio::time::interval_at(tokio::time::Instant::now() + RENEWAL_INTERVAL, RENEWAL_INTERVAL);
         loop {
@@ -61,8 +68,14 @@ impl Staging {
             let has_new_ddl = checked_version.replace(catalog.get_version()) != Some(catalog.get_version());
             let staged =
                 Vec::from_iter(self.staged_views.iter().filter_map(|view| catalog.get_staged_view(view.item.id)));
-            let outcomes =
-                staged.iter().filter(|view| view.token == self.token).filter_map(|view| view.outcome.clone());
+            let redact_error = |error, id| {
+                let error = redact_view_error(error, &self.next_catalog, user, id);
+                // A table can have been revoked while the view hydrated.
+                redact_view_error(error, &self.next_catalog.clone().with_privileges_of(&catalog), user, id)
+            };
+            let own_views = staged.iter().filter(|view| view.token == self.token);
+            let outcomes = own_views
+                .filter_map(|view| Some(view.outcome.clone()?.map_err(|error| redact_error(error, view.item.id))));
             if has_new_ddl && catalog.find_failure(operations).is_some()
                 || outcomes.collect::<SqlResult<Vec<()>>>()?.len() == self.staged_views.len()
             {

@@ -4,7 +4,7 @@
 //! sets them again before that client's next transaction. By default pgbouncer does so for five standard settings only,
 //! so a stale mode that one client sets for the session would apply to the others, which would miss acknowledged writes.
 //!
-//! A session that has started in a stale mode or has selected one therefore also reports its mode as a last element of
+//! A session whose mode has been set, by its role, its options or a statement, therefore also reports it as a last element of
 //! `DateStyle`, which is among the five, and of which drivers check only the start. Setting `DateStyle` restores the mode
 //! that it names. Without one it can come from a pooler or from the client, so it only ever tightens the mode.
 
@@ -50,15 +50,10 @@ impl Settings {
 
     fn format_report(&self, state: &SettingsSnapshot, definition: &Definition) -> String {
         let text = state.current.get_text(definition.name).unwrap_or(definition.default);
-        if definition.name == DATE_STYLE_SETTING && self.must_report_mode(state) {
+        if definition.name == DATE_STYLE_SETTING && state.committed.texts.contains_key(ISOLATION_SETTING) {
             return format!("{text}{ISOLATION_SEPARATOR}{}", format_isolation(state.committed.isolation));
         }
         text.to_owned()
-    }
-
-    /// Returns whether the clients of a pooled session can have different modes that outlast a transaction.
-    fn must_report_mode(&self, state: &SettingsSnapshot) -> bool {
-        [self.initial.isolation, state.committed.isolation] != [Isolation::StrictSerializable; 2]
     }
 }
 

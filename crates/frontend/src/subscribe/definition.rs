@@ -20,6 +20,7 @@ use tidemark_sql::optimizer::optimize;
 use tidemark_sql::{BindContext, BoundStatement, Plan};
 
 use super::column_analysis::{ColumnAnalysis, MARKER};
+use super::later_names::LaterNames;
 use crate::statement::{Action, Compiled, Parsed, is_transient_error};
 
 /// A time from which a subscription needs another dataflow.
@@ -65,6 +66,7 @@ pub struct SubscribedQuery {
     catalog: Catalog,
     /// The read set of the statement in the last catalog that had to be compared, and gave the same rows.
     validated_read_set: Arc<CatalogReadSet>,
+    later_names: LaterNames,
     up_to: Timestamp,
 }
 
@@ -84,6 +86,7 @@ impl SubscribedQuery {
             projection: (0..get_relation(compiled).map_or(0, RelationExpr::get_arity)).collect(),
             catalog: catalog.without_history(),
             validated_read_set: compiled.read_set.clone(),
+            later_names: LaterNames::default(),
             up_to: up_to.unwrap_or(Timestamp::MAX),
         }
     }
@@ -95,7 +98,8 @@ impl SubscribedQuery {
             None => self.compiled.clone(),
         };
         let query = Self::new(&self.parsed, &self.context, &compiled, &change.catalog, Some(self.up_to));
-        Ok(Self { projection: change.projection.as_ref().unwrap_or(&self.projection).clone(), ..query })
+        let projection = change.projection.as_ref().unwrap_or(&self.projection).clone();
+        Ok(Self { projection, later_names: self.later_names.restrict_to(&compiled.read_set), ..query })
     }
 
     /// Returns the first change of the plan in the versions of `latest` that took effect after `timestamp`. Fails with 72000
@@ -141,6 +145,12 @@ impl SubscribedQuery {
                 Verdict::Continue => self.validated_read_set = read_set.unwrap_or(self.validated_read_set.clone()),
                 verdict => first_change = Some((changed_at, read_set, verdict)),
             }
+        }
+        let swapped_at = self.later_names.find_swap(&self.compiled.read_set, &self.catalog, latest, timestamp);
+        if let Some(swapped_at) =
+            swapped_at.filter(|time| *time < first_change.as_ref().map_or(self.up_to, |first| first.0))
+        {
+            first_change = Some((swapped_at, None, Verdict::End));
         }
         let widening = self.find_view_widening(latest);
         match first_change.filter(|(time, ..)| widening.as_ref().is_none_or(|other| *time <= other.timestamp)) {
@@ -235,10 +245,16 @@ impl SubscribedQuery {
             let (timestamp, catalog) = (later.get_change_timestamp(), later.clone());
             Verdict::ChangePlan(PlanChange { timestamp, catalog, projection: Some(projection), has_other_rows })
         };
+        let has_same_names = |projection: &[usize]| {
+            projection.iter().map(|index| &new.columns[*index].name).eq(columns.iter().map(|column| &column.name))
+        };
+        let has_same_arities = redefined.iter().all(|(old, new)| old.get_columns().len() == new.get_columns().len());
         Ok(match equal_projection {
-            Some(_) if has_same_keys && replacing.is_none() => Verdict::Continue,
-            // The plan is the same, but the subscription now depends on the view that has taken the name.
-            Some(projection) if redefined.is_empty() => change_plan(projection, false),
+            Some(projection) if has_same_keys && replacing.is_none() && has_same_names(&projection) => {
+                Verdict::Continue
+            }
+            // The plan is the same, but later changes are judged by the new names, and by the view that has taken one.
+            Some(projection) if has_same_keys && has_same_arities => change_plan(projection, false),
             _ if planted::is_active("subscriber-keeps-plan") => Verdict::Continue,
             Some(projection) => change_plan(projection, true),
             None => first_match

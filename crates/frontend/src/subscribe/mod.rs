@@ -13,6 +13,7 @@ mod envelope;
 mod evaluation;
 mod failures;
 mod input;
+mod later_names;
 mod multiset;
 mod paged_snapshot;
 mod plan_switch;

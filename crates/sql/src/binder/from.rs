@@ -256,6 +256,7 @@ impl Binder<'_> {
                 Ok((condition, scope))
             }
             JoinCondition::Natural => {
+                self.catalog.get_read_set().reads_column_names = true;
                 let shared =
                     left.columns.iter().filter(|column| right.columns.iter().any(|other| other.name == column.name));
                 let names: Vec<_> = shared.map(|column| column.name.clone()).collect();

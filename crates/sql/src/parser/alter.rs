@@ -122,7 +122,11 @@ impl Parser<'_> {
     fn parse_additions(&mut self) -> SqlResult<Vec<AlterAction>> {
         if matches!(self.peek(), "constraint" | "primary" | "unique" | "check" | "foreign") {
             let name = self.parse_after(&["constraint"], Self::parse_identifier)?;
-            return Ok(vec![AlterAction::AddConstraint(self.parse_constraint(name, None)?)]);
+            let constraint = self.parse_constraint(name, None)?;
+            if self.accept_all(&["not", "valid"]) {
+                return Err(SqlError::unsupported("NOT VALID"));
+            }
+            return Ok(vec![AlterAction::AddConstraint(constraint)]);
         }
         self.accept("column");
         let (if_not_exists, mut constraints) = (self.accept_all(&["if", "not", "exists"]), Vec::new());

@@ -295,6 +295,9 @@ impl Parser<'_> {
         if !self.accept_alias_keyword() && !self.is_at_identifier() {
             return Ok(None);
         }
+        if self.peek() == "(" || (self.peek_at(1) == "(" && !matches!(self.peek_at(3), "," | ")" | "")) {
+            return Err(SqlError::unsupported("a column definition list"));
+        }
         Ok(Some(Alias { name: self.parse_identifier()?, columns: self.parse_optional_columns()? }))
     }
 

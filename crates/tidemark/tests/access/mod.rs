@@ -3,6 +3,7 @@
 mod catalog_versions;
 mod concurrent_ddl;
 mod connections;
+mod ddl_reads;
 mod ddl_transactions;
 mod hidden_rows;
 mod identifiers;

@@ -8,7 +8,7 @@ use tidemark_conformance::ScratchPostgres;
 use tokio_postgres::Client;
 
 use crate::access::{assert_same_results, connect_to};
-use crate::common::{TestCluster, query_error, query_rows, wait_until};
+use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until};
 
 const SHOW_ISOLATION: &str = "SHOW transaction_isolation";
 
@@ -138,6 +138,21 @@ async fn clients_of_pgbouncer_keep_their_isolation_if_their_role_has_a_stale_def
     {
         assert_eq!(query_rows(&client, SHOW_ISOLATION).await, [expected]);
     }
+}
+
+#[tokio::test]
+#[ignore = "needs tests/clients/run"]
+async fn a_strict_client_of_pgbouncer_stays_strict_in_a_session_with_a_later_default() {
+    let cluster = TestCluster::start_small();
+    let (admin, pooler) = (cluster.connect(0).await, Pooler::start(&cluster).await);
+    let client = pooler.connect().await;
+    let pid =
+        query_integer(&client, "SET transaction_isolation = 'strict serializable'; SELECT pg_backend_pid()").await;
+    query_rows(&admin, "ALTER ROLE postgres SET transaction_isolation = 'serializable'").await;
+    query_rows(&admin, &format!("SELECT pg_terminate_backend({pid})")).await;
+    // Another client meets the end of the first pooled session, if the pooler has not noticed it.
+    wait_until(async || pooler.connect().await.simple_query("SELECT 1").await.map_err(|error| error.to_string())).await;
+    assert_eq!(query_rows(&client, SHOW_ISOLATION).await, ["strict serializable"]);
 }
 
 #[tokio::test]

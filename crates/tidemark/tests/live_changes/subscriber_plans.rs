@@ -209,3 +209,44 @@ async fn after_random_ddl_a_subscriber_equals_its_query_or_has_ended() {
     }
     assert!(compared_count > 250, "only {compared_count} results were compared");
 }
+
+#[tokio::test]
+async fn a_renamed_result_column_is_not_replaced_by_a_column_with_its_former_name() {
+    let (cluster, client) = start_with_loads().await;
+    query_rows(&client, "CREATE VIEW board AS SELECT id, weight FROM loads").await;
+    let mut copy = ResultCopy::start(&cluster, "postgres", "board").await;
+    query_rows(&client, "ALTER VIEW board RENAME weight TO net").await;
+    query_rows(
+        &client,
+        "CREATE OR REPLACE VIEW board AS SELECT id, weight AS net, 0 AS weight FROM loads WHERE id > 1",
+    )
+    .await;
+    assert_eq!(copy.fetch_current_rows(&client).await.unwrap(), ["2|20"]);
+}
+
+#[tokio::test]
+async fn a_subscriber_ends_at_a_swap_of_the_later_name_of_its_view() {
+    let (cluster, client) = start_with_loads().await;
+    query_rows(
+        &client,
+        "CREATE VIEW board AS SELECT id FROM loads; CREATE VIEW staged AS SELECT dock AS id FROM loads",
+    )
+    .await;
+    let mut copy = ResultCopy::start(&cluster, "postgres", "board").await;
+    query_rows(&client, "ALTER VIEW board RENAME TO dock_board").await;
+    assert_eq!(copy.fetch_current_rows(&client).await.unwrap(), ["1", "2"]);
+    query_rows(&client, "ALTER VIEW dock_board RENAME TO retired; ALTER VIEW staged RENAME TO dock_board").await;
+    assert_eq!(copy.fetch_current_rows(&client).await.unwrap_err().0, "72000");
+    copy.resume("dock_board").await.unwrap();
+    assert_eq!(copy.fetch_current_rows(&client).await.unwrap(), ["7", "7"]);
+}
+
+#[tokio::test]
+async fn a_natural_join_does_not_pass_a_rename_that_invalidates_its_statement() {
+    let (cluster, client) = start_with_loads().await;
+    query_rows(&client, "CREATE TABLE invoices AS SELECT 1 AS id, 8 AS dock").await;
+    let mut copy =
+        ResultCopy::start(&cluster, "postgres", "(SELECT loads.dock FROM loads NATURAL JOIN invoices)").await;
+    query_rows(&client, "ALTER TABLE loads RENAME dock TO gate").await;
+    assert_eq!(copy.fetch_current_rows(&client).await.unwrap_err().0, "72000");
+}

@@ -89,3 +89,21 @@ async fn a_subscriber_that_has_passed_a_replacement_does_not_need_the_former_inp
         assert_eq!(copy.fetch_current_rows(&client).await.unwrap(), ["2"]);
     }
 }
+
+#[tokio::test]
+async fn the_error_of_an_intermediate_definition_omits_hidden_values() {
+    let (cluster, client) = start_with_contracts().await;
+    let define_rates = |query| format!("CREATE OR REPLACE MATERIALIZED VIEW rates AS {query}");
+    let readable = define_rates("SELECT rate FROM prices");
+    let start = commit_sql(
+        &client,
+        &format!("CREATE TABLE prices (rate int); {readable}; GRANT SELECT ON rates, prices TO analyst"),
+    )
+    .await;
+    query_rows(&client, &define_rates("SELECT terms::int AS rate FROM contracts")).await;
+    let failing_time = commit_sql(&client, "INSERT INTO contracts VALUES (2, 'confidential')").await;
+    query_rows(&client, &readable).await;
+    let analyst = connect_with_role(&cluster, "analyst").await;
+    let result = try_query(&analyst, &format!("SUBSCRIBE rates AS OF {start} UP TO {failing_time} + 1")).await;
+    assert_eq!(result, Err(("22P02".to_owned(), "invalid input syntax".to_owned())));
+}

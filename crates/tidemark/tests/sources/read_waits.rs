@@ -52,6 +52,7 @@ async fn recency_covers_a_transaction_that_begins_with_any_statement() {
     let scripts = [
         "CREATE TABLE copied AS TABLE docks; SELECT sum(load) FROM copied; DROP TABLE copied",
         "BEGIN; COMMENT ON TABLE notes IS 'x'; SELECT sum(load) FROM docks; COMMIT",
+        "BEGIN; SELECT FROM pg_class WHERE relname = ''; SELECT sum(load) FROM docks; COMMIT",
         "BEGIN; LOCK TABLE notes IN ACCESS SHARE MODE; SELECT sum(load) FROM docks; COMMIT",
     ];
     for (load, script) in (100..).zip(scripts.repeat(3)) {
@@ -88,4 +89,30 @@ async fn a_plan_that_changes_to_a_new_source_waits_for_its_snapshot() {
         query_rows(&writer, "COMMIT").await;
     };
     assert_eq!(tokio::join!(query_rows(&client, "TABLE docks"), replace_source).0.len(), 2);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_subscription_needs_the_first_snapshots_of_the_definitions_at_its_start() {
+    let fixture =
+        Fixture::connect_systems(TestCluster::start_small(), Upstream::start(""), &[DOCKS, PUBLISH_ALL]).await;
+    let (client, writer) = (fixture.cluster.connect(0).await, fixture.upstream.connect().await);
+    let define_view = |name: &str, input: &str| {
+        format!("CREATE OR REPLACE MATERIALIZED VIEW {name} WITH (RETAIN HISTORY FOR '1h') AS SELECT id FROM {input}")
+    };
+    query_rows(&writer, "BEGIN; UPDATE docks SET load = load").await;
+    query_rows(&client, CREATE_SOURCE).await;
+    query_rows(&client, "CREATE TABLE local AS SELECT 1 AS id").await;
+    for (name, input) in [("first", "local"), ("second", "docks"), ("above_first", "first"), ("above_second", "second")]
+    {
+        query_rows(&client, &define_view(name, input)).await;
+    }
+    let start = query_integer(&client, "SELECT mz_now()").await;
+    query_rows(&writer, "COMMIT").await;
+    for (name, input) in [("first", "docks"), ("second", "local")] {
+        query_rows(&client, &define_view(name, input)).await;
+    }
+    let subscribe_to = |name| format!("SUBSCRIBE {name} AS OF {start} UP TO mz_now() + 1");
+    assert_eq!(query_rows(&client, &subscribe_to("above_first")).await.len(), 2);
+    assert_eq!(query_error(&client, &subscribe_to("above_second")).await.0, "72000");
 }
