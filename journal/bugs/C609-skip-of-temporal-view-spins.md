@@ -6,6 +6,6 @@
 
 **Fix.** A skip recomputes the view if a temporal filter changes before its target. A step would have to stop at each such change, and so would skip nothing.
 
-**Test.** `the_skips_of_a_temporal_view_leave_no_running_thread`.
+**Test.** `the_skips_of_a_temporal_view_leave_no_running_thread`. Its first version had a short history, so the view abandoned its backlog after one skip, and the test passed without the fix.
 
 **Cost.** Each skip of such a view is a recomputation.

@@ -9,4 +9,4 @@ transaction reads after its own write. A plan per timestamp would have needed th
 
 **Test.** `a_recomputation_does_not_rely_on_a_later_not_null`.
 
-**Cost.** A recomputation gains nothing from a `NOT NULL` that was added later.
+**Cost.** A recomputation gains nothing from a `NOT NULL` that was added later, nor from the key of an input view if a replacement has changed that key.

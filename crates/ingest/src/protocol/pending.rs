@@ -122,20 +122,12 @@ impl PendingIndex {
         !filters.is_empty() && writes.any(|writes| has_filter_conflict(&filters, writes, tables))
     }
 
-    /// Returns whether `writes` may change a read set that a prepared transaction protects for which `is_relevant` holds.
-    pub fn has_conflicting_read(
+    /// Lists the read sets in `partition` that prepared transactions protect.
+    pub fn list_protected_reads(
         &self,
-        writes: &PartitionWrites,
-        tables: &impl TableReader,
-        is_relevant: impl Fn(TransactionId) -> bool,
-    ) -> bool {
-        let pending = self.partitions.get(&writes.partition);
-        let Some(pending) = pending.filter(|pending| !pending.protected_reads.is_empty()) else {
-            return false;
-        };
-        let keys: Vec<Key> = extract_keys(writes).collect();
-        let mut protected_reads =
-            pending.protected_reads.iter().filter(|(id, _)| is_relevant(**id)).flat_map(|(_, reads)| reads);
-        protected_reads.any(|reads| reads.is_changed_by(writes, &keys, tables))
+        partition: PartitionId,
+    ) -> impl Iterator<Item = (TransactionId, &ProtectedReads)> {
+        let transactions = self.partitions.get(&partition).into_iter().flat_map(|pending| &pending.protected_reads);
+        transactions.flat_map(|(id, reads)| reads.iter().map(|reads| (*id, reads)))
     }
 }

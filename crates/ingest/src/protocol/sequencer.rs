@@ -11,11 +11,13 @@
 //! prepares; a cycle through one ends at its deadline. Only single-log transactions that are not in `pending` wait for a
 //! reservation.
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 
 use smallvec::{SmallVec, smallvec};
 use tidemark_protocol::write::{
-    PartitionReads, PartitionWrites, ReservationId, StageId, StageStep, Submission, SubmissionKind, WriteResponse,
+    CommitRequest, PartitionReads, PartitionWrites, ReservationId, StageId, StageStep, Submission, SubmissionKind,
+    WriteResponse,
 };
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::{LogPosition, SqlError, SqlState, planted};
@@ -26,7 +28,7 @@ use super::record::{RecordKind, StoredReads, is_staging};
 use super::reservations::Reservations;
 use super::staged_keys::StagedKeys;
 use super::stages::Stages;
-use super::validation::has_applied_conflict;
+use super::validation::{extract_keys, has_applied_conflict};
 use super::{LogState, Outcome, Record, TableReader};
 
 /// The memory that a transaction is charged in addition to its rows and keys.
@@ -313,8 +315,7 @@ impl<Responder> Sequencer<Responder> {
         if let Some(response) = self.validate_staged_keys(submission, tables) {
             return Verdict::Reject(response);
         }
-        let mut writes = request.writes.iter().filter(|_| !is_staging(request.stage));
-        if !writes.any(|writes| self.pending.has_conflicting_read(writes, tables, |_| true)) {
+        if is_staging(request.stage) || !self.has_conflicting_read(request, tables, |_| true) {
             Verdict::Append
         } else if self.may_wait_for_readers(submission, tables) {
             // Later readers now conflict with these writes, so they cannot prolong the wait.
@@ -350,7 +351,33 @@ impl<Responder> Sequencer<Responder> {
         let Some(own) = submission.request.reservation else { return false };
         let has_priority =
             |id| self.transactions.get(&id).and_then(|reader| reader.reservation).is_some_and(|other| other <= own);
-        !submission.request.writes.iter().any(|writes| self.pending.has_conflicting_read(writes, tables, has_priority))
+        !self.has_conflicting_read(&submission.request, tables, has_priority)
+    }
+
+    /// Returns whether `request` may change the reads of a prepared transaction for which `is_relevant` holds. The keys of
+    /// a stage on either side are in `staged_keys`.
+    fn has_conflicting_read(
+        &self,
+        request: &CommitRequest,
+        tables: &impl TableReader,
+        is_relevant: impl Fn(TransactionId) -> bool,
+    ) -> bool {
+        request.writes.iter().any(|writes| {
+            let (partition, keys) = (writes.partition, LazyCell::new(|| Vec::from_iter(extract_keys(writes))));
+            let mut readers = self.pending.list_protected_reads(partition).filter(|(id, _)| is_relevant(*id));
+            readers.any(|(id, reads)| {
+                match (self.transactions.get(&id).and_then(|reader| reader.stage), request.stage) {
+                    (Some(stage), _) => {
+                        reads.is_changed_by(writes, &keys, tables)
+                            || self.staged_keys.may_have_read(stage, partition, &keys)
+                    }
+                    (None, Some((stage, StageStep::Commit(chunk_count)))) if writes.changes.is_empty() => reads
+                        .as_keys()
+                        .is_none_or(|keys| self.staged_keys.may_write((stage, chunk_count), partition, keys)),
+                    (None, _) => reads.is_changed_by(writes, &keys, tables),
+                }
+            })
+        })
     }
 
     /// A detached partition cannot be validated. Writes wait too, because a replica
@@ -377,8 +404,7 @@ impl<Responder> Sequencer<Responder> {
             }
             Some((stage, StageStep::Commit(chunk_count))) => {
                 self.staged_keys.record_stage_commit(stage, chunk_count, &request.writes);
-                let protected_reads = Vec::from_iter(protected_reads.iter().map(widen_reads));
-                self.pending.insert_transaction(id, &protected_reads, &request.writes);
+                self.pending.insert_transaction(id, protected_reads, &request.writes);
             }
             Some((stage, step)) => {
                 if let StageStep::Append(index) = step {

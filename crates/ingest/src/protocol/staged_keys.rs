@@ -47,6 +47,8 @@ struct IndexedStage {
     has_conflict: bool,
     /// Whether it writes rows whose keys it does not name.
     has_clear: bool,
+    /// Whether its commit or prepare was appended, and `keys` then had those of all its chunks.
+    is_complete: bool,
 }
 
 /// The keys of the chunks that were appended in one term.
@@ -94,7 +96,8 @@ impl StagedKeys {
 
     /// Records that the commit or prepare of the stage `id` is appended. `writes` are its placeholders.
     pub fn record_stage_commit(&mut self, id: StageId, chunk_count: u32, writes: &[PartitionWrites]) {
-        let is_indexed = self.is_indexed(id, chunk_count) && !self.stages.get(&id).is_some_and(|stage| stage.has_clear);
+        let (is_complete, is_indexed) = (self.is_indexed(id, chunk_count), self.has_written_keys(id, chunk_count));
+        self.stages.entry(id).and_modify(|stage| stage.is_complete = is_complete);
         for (_, other) in self.stages.iter_mut().filter(|(other_id, _)| **other_id != id) {
             other.has_conflict |= match is_indexed {
                 true => other.conflicting_stages.contains(&id),
@@ -117,6 +120,37 @@ impl StagedKeys {
     /// Returns whether all `chunk_count` chunks of the stage `id` were appended in this term.
     pub fn is_indexed(&self, id: StageId, chunk_count: u32) -> bool {
         self.stages.get(&id).map_or(0, |stage| stage.chunk_indexes.len()) == chunk_count as usize
+    }
+
+    fn has_written_keys(&self, id: StageId, chunk_count: u32) -> bool {
+        self.is_indexed(id, chunk_count) && !self.stages.get(&id).is_some_and(|stage| stage.has_clear)
+    }
+
+    /// Returns whether the stage `id`, which has `chunk_count` chunks, may write one of `keys` of `partition`.
+    pub fn may_write<'a>(
+        &self,
+        (id, chunk_count): (StageId, u32),
+        partition: PartitionId,
+        keys: impl IntoIterator<Item = &'a Key>,
+    ) -> bool {
+        let stage = self.stages.get(&id).filter(|_| self.has_written_keys(id, chunk_count));
+        stage.is_none_or(|stage| self.has_flag(stage, WRITTEN, partition, keys))
+    }
+
+    /// Returns whether the prepared stage `id` may have read one of `keys` of `partition`.
+    pub fn may_have_read(&self, id: StageId, partition: PartitionId, keys: &[Key]) -> bool {
+        let stage = self.stages.get(&id).filter(|stage| stage.is_complete);
+        stage.is_none_or(|stage| self.has_flag(stage, READ, partition, keys))
+    }
+
+    fn has_flag<'a>(
+        &self,
+        stage: &IndexedStage,
+        flag: u8,
+        partition: PartitionId,
+        keys: impl IntoIterator<Item = &'a Key>,
+    ) -> bool {
+        keys.into_iter().any(|key| stage.keys.get_flags(hash_key(&self.hasher, partition, key)) & flag != 0)
     }
 
     /// Returns whether a write to a read key of the stage `id` was appended after its chunk.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tidemark_expr::{Mfp, ScalarExpr};
 use tidemark_protocol::write::{
-    CommitRequest, PartitionReads, PartitionWrites, ReservationId, Submission, SubmissionKind, UPSERT, WriteResponse,
+    CommitRequest, PartitionReads, PartitionWrites, ReservationId, StageId, StageStep, Submission, SubmissionKind,
+    UPSERT, WriteResponse,
 };
 use tidemark_repr::{CollectionId, Datum, Key, LogPosition, PartitionId, Row, SqlState};
 use tidemark_timeline::TransactionId;
@@ -14,6 +15,7 @@ use super::{AdmissionLimits, LogState, Record, Sequencer};
 use crate::tables::Tables;
 
 const PARTITION: PartitionId = PartitionId::new(CollectionId(1), 0);
+const STAGE: StageId = 1;
 const DEADLINE: u64 = 1_000;
 const PREPARE: SubmissionKind = SubmissionKind::Prepare { is_blind: false };
 /// Two small transactions fit in the log's uncut part, and three in the queue.
@@ -53,6 +55,47 @@ impl Leader {
             reservation: self.reservation.take(),
             reads: read_key.map(read_set).into_iter().collect(),
             writes,
+            ..CommitRequest::default()
+        };
+        self.sequencer.submit(
+            Submission { id: build_id(number), kind, request: Arc::new(request) },
+            number,
+            &self.state,
+        );
+    }
+
+    /// Stages a chunk that reads and writes `key`, as the transaction 1.
+    fn stage_chunk(&mut self, key: i64) {
+        let (keys, changes) = (vec![Key::pack([Datum::Int(key)])], vec![(Row::pack([Datum::Int(key)]), UPSERT)]);
+        self.submit_stage_step(1, SubmissionKind::Commit, StageStep::Append(0), keys, changes);
+        assert_eq!(self.append_batch(), [1]);
+        self.apply_cut(20);
+        self.take_responses();
+    }
+
+    fn prepare_stage(&mut self, number: u128) {
+        self.submit_stage_step(number, PREPARE, StageStep::Commit(1), Vec::new(), Vec::new());
+    }
+
+    fn submit_stage_step(
+        &mut self,
+        number: u128,
+        kind: SubmissionKind,
+        step: StageStep,
+        keys: Vec<Key>,
+        changes: Vec<(Row, i64)>,
+    ) {
+        let changes = changes.into_iter().collect();
+        let request = CommitRequest {
+            read_timestamp: 11,
+            reads: vec![PartitionReads { keys, ..PartitionReads::new(PARTITION) }],
+            writes: vec![PartitionWrites {
+                partition: PARTITION,
+                key_columns: vec![0],
+                changes,
+                kept_columns: Vec::new(),
+            }],
+            stage: Some((STAGE, step)),
             ..CommitRequest::default()
         };
         self.sequencer.submit(
@@ -223,4 +266,36 @@ fn a_reservation_waits_for_pending_writes_and_delays_later_ones_until_its_deadli
     assert_eq!(leader.take_responses().pop(), Some((2, WriteResponse::Reserved(20))));
     leader.apply_cut(40);
     assert_eq!(leader.append_batch(), [3]);
+}
+
+#[test]
+fn a_stage_conflicts_only_with_a_prepare_that_has_read_its_keys() {
+    for (read_key, expected) in [(8, &[2, 3][..]), (7, &[2])] {
+        let mut leader = Leader::new();
+        leader.sequencer = Sequencer::new(
+            AdmissionLimits { uncut_bytes: 1 << 20, ..LIMITS },
+            &leader.state,
+            &[],
+            LogPosition::default(),
+        );
+        leader.stage_chunk(7);
+        leader.submit(2, PREPARE, Some(read_key), 9);
+        leader.prepare_stage(3);
+        assert_eq!(leader.append_batch(), expected, "read key {read_key}");
+    }
+}
+
+#[test]
+fn a_prepared_stage_protects_only_its_keys_until_the_term_ends() {
+    for (written_key, has_new_term, expected) in [(8, false, &[3][..]), (7, false, &[]), (8, true, &[])] {
+        let mut leader = Leader::new();
+        leader.stage_chunk(7);
+        leader.prepare_stage(2);
+        assert_eq!(leader.append_batch(), [2]);
+        if has_new_term {
+            leader.start_new_term();
+        }
+        leader.submit(3, PREPARE, None, written_key);
+        assert_eq!(leader.append_batch(), expected, "written key {written_key}, new term: {has_new_term}");
+    }
 }

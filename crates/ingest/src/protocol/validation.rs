@@ -99,6 +99,11 @@ impl ProtectedReads {
         }
     }
 
+    /// Returns the keys of the read set, if it has nothing else.
+    pub fn as_keys(&self) -> Option<&HashSet<Key>> {
+        (!self.is_whole && self.filters.is_empty()).then_some(&self.keys)
+    }
+
     /// Returns whether `writes`, whose keys are `keys`, may change the read set.
     pub fn is_changed_by(&self, writes: &PartitionWrites, keys: &[Key], tables: &impl TableReader) -> bool {
         self.is_whole

@@ -1,7 +1,8 @@
 //! Constraints, read-own-writes, savepoints and read sets.
 
+use tidemark_expr::MfpEvaluator;
 use tidemark_query::Transaction;
-use tidemark_repr::SqlState;
+use tidemark_repr::{Datum, Row, SqlState};
 
 use crate::database::Database;
 
@@ -123,4 +124,25 @@ async fn a_read_only_transaction_that_has_read_cannot_write() {
     assert_eq!(error.state, SqlState::READ_ONLY_SQL_TRANSACTION);
     run_statements(&database, &mut transaction, LIST_ACCOUNTS).await;
     assert_eq!(transaction.set_read_only(false).unwrap_err().state, SqlState::ACTIVE_SQL_TRANSACTION);
+}
+
+#[tokio::test]
+async fn a_filter_on_a_column_that_its_transaction_has_added_reads_only_committed_columns() {
+    let mut database = Database::new(SCHEMA).await;
+    let committed_catalog = database.catalog.clone();
+    database.run_statement("ALTER TABLE accounts ADD COLUMN tier int").await;
+    database.run_statement("ALTER TABLE accounts ADD COLUMN fee int DEFAULT 15").await;
+    // The last value is whether the filter accepts a concurrent write of the balance 20.
+    for (condition, expected) in
+        [("tier <= 0", false), ("tier IS NULL", true), ("fee < balance", true), ("fee > balance", false)]
+    {
+        let mut transaction = Transaction::new(false);
+        let script = format!("SELECT FROM accounts WHERE {condition}; INSERT INTO notes VALUES ('x')");
+        run_statements(&database, &mut transaction, &script).await;
+        let request = transaction.into_commit_request(&committed_catalog, &database.catalog).unwrap();
+        let filter = request.reads[0].filters[0].clone();
+        assert!(filter.list_input_columns().iter().all(|column| *column < 2), "{condition}: {filter:?}");
+        let row = Row::pack([7, 20].map(Datum::Int));
+        assert_eq!(MfpEvaluator::new(filter).evaluate(&row).unwrap().is_some(), expected, "{condition}");
+    }
 }
