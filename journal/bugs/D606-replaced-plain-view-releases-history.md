@@ -12,3 +12,5 @@ cycle of former definitions; it now makes one more pass for each collection that
 **Test.** `history/former_inputs.rs`, `a_replaced_plain_view_keeps_its_former_table_held`.
 
 **Cost.** None.
+
+**Wrong guess.** The first version of the test passed on 86331099, because the lag of a second view held the table.

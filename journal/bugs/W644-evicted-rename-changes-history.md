@@ -11,3 +11,5 @@
 **Test.** `view_consistency/earlier_definitions.rs`, `an_evicted_definition_with_other_columns_is_refused`.
 
 **Cost.** Those times are refused for all columns of the view.
+
+So are the times before a replacement that 86331099 had already evicted at the upgrade, because nothing says whether it changed a column.

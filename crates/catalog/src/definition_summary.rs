@@ -113,12 +113,62 @@ impl Catalog {
     pub fn commit_operations(&mut self, operations: &[CatalogOp], timestamp: Timestamp) -> SqlResult<()> {
         let previous = self.clone();
         self.apply_all(operations, timestamp)?;
-        self.update_summaries(&previous, operations, timestamp);
+        self.update_summaries(&previous, timestamp, |old, new| changes_query(old, new, operations));
         self.update_dropped_inputs(&previous, timestamp);
         Ok(())
     }
 
-    fn update_summaries(&mut self, previous: &Self, operations: &[CatalogOp], timestamp: Timestamp) {
+    /// Returns the operations that give the views which an earlier release has replaced the summaries that the history implies.
+    pub fn plan_summary_upgrade(&self) -> Vec<CatalogOp> {
+        let lacks_summary = |item: &&Arc<Item>| {
+            item.get_view_parts().is_some() && item.revision.definition_number > 0 && item.get_summary().is_none()
+        };
+        let views = Vec::from_iter(self.list_items().filter(lacks_summary));
+        if views.is_empty() || self.check_no_restore().is_err() {
+            return Vec::new();
+        }
+        let summarized = self.summarize_history();
+        let build_operation = |view: &Arc<Item>| {
+            let summary = Box::new(summarized.get_item(view.id).unwrap_or(view).copy_summary());
+            CatalogOp::Staging(StagingOp::SetSummary { id: view.id, summary })
+        };
+        views.into_iter().map(build_operation).collect()
+    }
+
+    /// Returns this catalog as if every version in its history had updated the summaries.
+    fn summarize_history(&self) -> Self {
+        let since = self.get_history_since();
+        let mut previous = self.rewind_to(since);
+        let mut previous_items = previous.items.clone();
+        for later in Vec::from_iter(self.list_catalogs_after(since)).into_iter().rev() {
+            let mut items = previous.items.clone();
+            for change in previous_items.diff(&later.items) {
+                match change {
+                    DiffItem::Remove(id, _) => items.remove(id),
+                    DiffItem::Add(id, item) | DiffItem::Update { new: (id, item), .. } => {
+                        let definition_summary = items.get(id).and_then(|old| old.definition_summary.clone());
+                        items.insert(*id, Arc::new(Item { definition_summary, ..Item::clone(item) }))
+                    }
+                };
+            }
+            let (timestamp, later_items) = (later.get_change_timestamp(), later.items.clone());
+            let mut next = Self { items, ..later };
+            // The history has no operations, so every other meaning of the text counts.
+            next.update_summaries(&previous, timestamp, |old, new| {
+                let [old, new] = [old, new].map(|view| view.get_view_parts().map(|(sql, _, names)| (sql, names)));
+                old != new
+            });
+            (previous, previous_items) = (next, later_items);
+        }
+        previous
+    }
+
+    fn update_summaries(
+        &mut self,
+        previous: &Self,
+        timestamp: Timestamp,
+        has_new_query: impl Fn(&Item, &Item) -> bool,
+    ) {
         let (items, mut dropped) = (self.items.clone(), BTreeMap::new());
         for change in previous.items.diff(&items) {
             match change {
@@ -130,7 +180,7 @@ impl Catalog {
                 {
                     let mut summary = old.copy_summary();
                     summary.definition_number = new.revision.definition_number;
-                    if changes_query(old, new, operations) {
+                    if has_new_query(old, new) {
                         summary.query_changed_at = timestamp;
                     }
                     if !new.get_columns().starts_with(old.get_columns()) {

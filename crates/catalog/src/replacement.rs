@@ -83,6 +83,8 @@ pub enum StagingOp {
     AddWaitingOutput { token: u64, id: CollectionId, index: u32 },
     /// Like [`CatalogOp::RebindView`], for the former definition of the view `id` that ended at `end`.
     RebindDefinition { id: CollectionId, end: Timestamp, view: Box<MaterializedView> },
+    /// See [`Catalog::plan_summary_upgrade`].
+    SetSummary { id: CollectionId, summary: Box<DefinitionSummary> },
 }
 
 /// The definitions of materialized views that workers need beside the current ones.
@@ -225,6 +227,10 @@ impl Catalog {
                 if let Some(former) = self.replacements.ended.get_mut(&(*id, *end)) {
                     Arc::make_mut(former).kind = ItemKind::MaterializedView((**view).clone());
                 }
+                return Ok(());
+            }
+            StagingOp::SetSummary { id, summary } => {
+                self.modify_item(*id)?.definition_summary = Some(summary.clone());
                 return Ok(());
             }
             StagingOp::CompactDefinitions { id, since } => {

@@ -48,6 +48,7 @@ impl Upgrade {
             operations.extend(replan_other_definitions(&state.metadata.catalog, list_operations));
         }
         operations.extend(state.plan_history_upgrade());
+        operations.extend(state.metadata.catalog.plan_summary_upgrade());
         let mut catalog = Catalog::clone(&state.metadata.catalog);
         catalog.apply_all(&operations, state.last_cut)?;
         let mut changes = VecDeque::from_iter(operations.into_iter().map(|op| MetadataChange::Catalog(vec![op])));

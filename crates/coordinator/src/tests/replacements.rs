@@ -1,6 +1,7 @@
 //! The generations and the stages of replaced definitions.
 
-use tidemark_catalog::{CatalogOp, HotKeys, Item, MaterializedView, StagedView, StagingOp};
+use tidemark_catalog::metadata::MetadataChange;
+use tidemark_catalog::{CatalogOp, HotKeys, Item, MaterializedView, Privilege, StagedView, StagingOp};
 use tidemark_sql::optimizer::plan_stages;
 
 use super::generations::{build_load, start_with_views};
@@ -28,6 +29,22 @@ impl Harness {
         item.revision.definition_number += 1;
         let views = vec![StagedView::new(1, &item.into(), &self.state.metadata.catalog, true)];
         self.submit_request(ChangeRequest::ExecuteDdl(vec![CatalogOp::Staging(StagingOp::Start { views })]));
+    }
+
+    /// Commits `sql` as an earlier release did, and returns its timestamp.
+    fn replay_earlier_ddl(&mut self, sql: &str) -> Timestamp {
+        let ChangeRequest::ExecuteDdl(operations) = self.bind_ddl(sql) else { panic!("{sql} is no DDL") };
+        let timestamp = self.commit_cut().timestamp;
+        let metadata = std::sync::Arc::make_mut(&mut self.state.metadata);
+        metadata.apply_change(&MetadataChange::Catalog(operations), timestamp).unwrap();
+        timestamp
+    }
+
+    fn run_upgrade(&mut self) {
+        self.leader = create_leader(&self.state, self.now_ms);
+        self.leader.upgrade =
+            Upgrade::plan_changes(&self.state, tidemark_sql::list_upgrade_operations, plan_stages).unwrap();
+        self.commit_cut();
     }
 
     fn run_idle(&mut self, duration_ms: u64) {
@@ -108,10 +125,7 @@ fn an_upgrade_plans_each_generation_from_its_own_definition() {
     harness.run_idle(200);
     assert_eq!(harness.get_layout("docks").list_generations().len(), 3);
 
-    harness.leader = create_leader(&harness.state, harness.now_ms);
-    harness.leader.upgrade =
-        Upgrade::plan_changes(&harness.state, tidemark_sql::list_upgrade_operations, plan_stages).unwrap();
-    harness.commit_cut();
+    harness.run_upgrade();
     let upgraded = &harness.state.metadata.catalog;
     let definitions = Vec::from_iter(upgraded.list_former_definitions(former.id).map(|(_, item)| &item.kind));
     assert_eq!(definitions, [&former.kind]);
@@ -120,4 +134,33 @@ fn an_upgrade_plans_each_generation_from_its_own_definition() {
     let expected = [(&catalog, former), (upgraded, harness.get_view("docks"))]
         .map(|(catalog, item)| plan_stages(catalog, &item, &HotKeys::new()));
     assert_eq!(Vec::from_iter(plans), expected);
+}
+
+#[test]
+fn an_upgrade_recovers_the_privileges_at_the_drop_of_a_former_input() {
+    let (mut harness, _) = start_with_views(1, &[]);
+    harness.replay_earlier_ddl("CREATE ROLE analyst");
+    harness.replay_earlier_ddl("GRANT CREATE ON SCHEMA public TO analyst");
+    for (name, is_revoked) in [("granted", false), ("revoked", true)] {
+        let definition = format!("CREATE OR REPLACE MATERIALIZED VIEW {name} AS SELECT");
+        harness.replay_earlier_ddl("CREATE TABLE loads (id int)");
+        harness.replay_earlier_ddl("GRANT SELECT ON loads TO analyst");
+        harness.replay_earlier_ddl(&format!("{definition} id FROM loads"));
+        let timestamp = harness.replay_earlier_ddl(&format!("ALTER MATERIALIZED VIEW {name} OWNER TO analyst"));
+        harness.replay_earlier_ddl(&format!("{definition} 1 AS id"));
+        if is_revoked {
+            harness.replay_earlier_ddl("REVOKE SELECT ON loads FROM analyst");
+        }
+        harness.replay_earlier_ddl("DROP TABLE loads");
+        let may_read = |harness: &Harness| {
+            let earlier = harness.state.metadata.catalog.rewind_to(timestamp);
+            earlier
+                .check_item_privilege("analyst", earlier.find_item("public", name).unwrap(), Privilege::Select)
+                .is_ok()
+        };
+        assert!(!may_read(&harness));
+        harness.run_upgrade();
+        assert_eq!(may_read(&harness), !is_revoked);
+        assert!(harness.state.metadata.catalog.plan_summary_upgrade().is_empty());
+    }
 }

@@ -39,7 +39,9 @@ async fn assert_history_survives(input: &str, change: &str) -> (TestCluster, Cli
 
 #[tokio::test]
 async fn a_replaced_plain_view_keeps_its_former_table_held() {
-    assert_history_survives("plain_scans", "CREATE OR REPLACE VIEW plain_scans AS TABLE loads").await;
+    // The lag of another view would hold the table too.
+    let change = "CREATE OR REPLACE VIEW plain_scans AS TABLE loads; DROP MATERIALIZED VIEW copied_scans";
+    assert_history_survives("plain_scans", change).await;
 }
 
 #[tokio::test]
