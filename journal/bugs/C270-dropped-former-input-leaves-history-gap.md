@@ -7,4 +7,4 @@ the replay then recorded those times as lost.
 
 **Fix.** Workers keep the rows of a dropped former input; see [D605](D605-added-key-loses-view-history.md). One transaction can now also replace a view and drop its input.
 
-**Test.** `history/former_inputs.rs`.
+**Test.** `history/former_inputs.rs`. Its cases with a drop fail on 86331099, which refuses a drop in the transaction of the replacement.

@@ -8,6 +8,6 @@
 
 **Fix.** An attempt that waits for an input, at its start or later, yields to every later reader. The dependencies of one time have no cycle, so the latest requested time can always be computed.
 
-**Test.** `history/changed_inputs.rs`, `views_that_have_reversed_their_dependency_replay_each_other`.
+**Test.** `history/changed_inputs.rs`, `views_that_have_reversed_their_dependency_replay_each_other`. The end-to-end test fails on 86331099.
 
 **Cost.** None: such an attempt was idle.

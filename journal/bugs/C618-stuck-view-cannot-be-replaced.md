@@ -10,7 +10,7 @@
 are up (`coordinator/src/stalled_views.rs`). No build of the present runs a former definition any more: without the old rows it starts at the replacement, and a replay supplies the change at that time.
 The old times are abandoned only if nothing holds them, or the view has never had a result. They are then an error interval.
 
-**Test.** `live_changes/stalled_views.rs`: a stuck step with a dependent, a retained view that has never hydrated, and a stopped view.
+**Test.** `live_changes/stalled_views.rs`: a stuck step with a dependent, a retained view that has never hydrated, and a stopped view. The end-to-end tests fail on 86331099.
 
 **Cost.** The new definition hydrates twice. After a crash within the rebuild lookback of a replacement, dependents that no hold covers are rebuilt too. A view that is replaced more than 15 s into its first hydration has no rows for the earlier times.
 

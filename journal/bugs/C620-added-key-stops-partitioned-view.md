@@ -9,7 +9,7 @@
 **Fix.** The leader plans its stages before the commit, and it keeps the number of ranges. It reads the old rows from the old generation. So does a replay while a split generation
 remains, and that generation now stays until the archives have passed the switch, even if it lags.
 
-**Test.** `live_changes/stalled_views.rs`, `an_unstaged_replacement_keeps_the_partitions_that_a_view_needs`.
+**Test.** `live_changes/stalled_views.rs`, `an_unstaged_replacement_keeps_the_partitions_that_a_view_needs`. The end-to-end test fails on 86331099.
 
 **Cost.** The commit waits for the planner, for up to 1 s.
 

@@ -9,7 +9,7 @@
 **Fix.** While any collection is subscribed, a rename or the replacement of a plain view counts as a subscription to the collections behind that name. The leader derives this from the times in
 the catalog, so a new leader repeats it, and stores it with the other subscriptions.
 
-**Test.** `history/changed_inputs.rs`, `a_position_outlives_the_default_history_of_the_inputs_that_ddl_adds`.
+**Test.** `history/changed_inputs.rs`, `a_position_outlives_the_default_history_of_the_inputs_that_ddl_adds`. The end-to-end test fails on 86331099.
 
 **Cost.** Those collections keep 60 s of history for 60 s, also if no subscriber has that statement.
 

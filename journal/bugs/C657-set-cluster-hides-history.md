@@ -8,6 +8,6 @@
 
 **Fix.** The view's [summary](D607-dropped-former-input-blocks-history.md) has the last time at which its query changed. That takes another plan, and either another text or a statement of the view that gives its names another meaning.
 
-**Test.** `view_consistency/earlier_definitions.rs`, `a_grant_covers_earlier_times_unless_the_query_has_changed`.
+**Test.** `view_consistency/earlier_definitions.rs`, `a_grant_covers_earlier_times_unless_the_query_has_changed`. The end-to-end test fails on 86331099.
 
 **Cost.** None.

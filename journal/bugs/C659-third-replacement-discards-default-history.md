@@ -8,6 +8,6 @@
 
 **Fix.** The oldest stays until the default history has passed its end. So that small views need not wait, they may have 16 generations while those take 16 MiB together.
 
-**Test.** `live_changes/stalled_views.rs`, `repeated_replacements_keep_the_default_history`, and for large views `coordinator/src/tests/replacements.rs`.
+**Test.** `live_changes/stalled_views.rs`, `repeated_replacements_keep_the_default_history`, and for large views `coordinator/src/tests/replacements.rs`. The end-to-end test fails on 86331099.
 
 **Cost.** The third replacement of a larger view within 10 s waits for the rest of them.

@@ -8,7 +8,7 @@
 
 **Fix.** It also remembers the revision numbers of the view and of its inputs.
 
-**Test.** `coordinator/src/tests/replacements.rs`, `a_view_that_could_not_be_split_is_split_after_its_replacement`.
+**Test.** `coordinator/src/tests/replacements.rs`, `a_view_that_could_not_be_split_is_split_after_its_replacement`. It was not run without the fix.
 
 **Cost.** None.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Staging refuses errors only if the view, or a plain view that it reads, gets [another query](C657-set-cluster-hides-history.md).
 
-**Test.** `live_changes/stalled_views.rs`, `a_failing_row_blocks_only_another_query`.
+**Test.** `live_changes/stalled_views.rs`, `a_failing_row_blocks_only_another_query`. The end-to-end test fails on 86331099.
 
 **Cost.** An error that only a wider type causes does not fail the `ALTER`. It fails reads, as a new row would.

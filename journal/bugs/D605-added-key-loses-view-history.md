@@ -10,7 +10,7 @@ It is C270, with a drop that the user cannot delay.
 **Fix.** A dropped collection that a former definition reads becomes a dropped input (`catalog/src/dropped_inputs.rs`): it has no name, and workers keep its rows until
 that definition is compacted. A dropped view gets an ended definition, so the code for replaced generations runs it. A dropped cluster's generations are placed on any worker.
 
-**Test.** `history/former_inputs.rs`.
+**Test.** `history/former_inputs.rs`. Its cases with a drop fail on 86331099, which refuses a drop in the transaction of the replacement.
 
 **Cost.** The memory of a former input is freed 10 to 60 s after the replacement, and later while the view's archive is behind. Commands have the new change `MetadataChange::Ddl`.
 

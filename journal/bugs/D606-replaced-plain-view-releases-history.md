@@ -9,7 +9,7 @@
 **Fix.** Holds follow the collections in the former and staged plans. So does the check for a full log. The derivation of input holds made two passes, which covers one
 cycle of former definitions; it now makes one more pass for each collection that closes a cycle.
 
-**Test.** `history/former_inputs.rs`, `a_replaced_plain_view_keeps_its_former_table_held`.
+**Test.** `history/former_inputs.rs`, `a_replaced_plain_view_keeps_its_former_table_held`. The end-to-end test fails on 86331099.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 the relation from it if the owner could read it. So `REVOKE` followed by `DROP` still denies those times. If the view now reads another relation of the same name, as after
 `ADD PRIMARY KEY`, a revocation on that one counts too. The upgrade derives the summaries from the catalog's history, so history that 86331099 has hidden is readable again.
 
-**Test.** `view_consistency/earlier_definitions.rs`, `the_privileges_at_the_drop_of_a_former_input_decide`, and for the upgrade `coordinator/src/tests/replacements.rs`.
+**Test.** `view_consistency/earlier_definitions.rs`, `the_privileges_at_the_drop_of_a_former_input_decide`, and for the upgrade `coordinator/src/tests/replacements.rs`. The end-to-end test fails on 86331099.
 
 **Cost.** A transaction that drops items visits every item once. A summary has at most 4,096 inputs.
 

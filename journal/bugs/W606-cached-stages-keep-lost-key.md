@@ -8,7 +8,7 @@
 
 **Fix.** A result has the columns, key and partitioning of each input, and is taken only if those are equal.
 
-**Test.** `coordinator/src/tests/replacements.rs`, `unused_stages_are_not_taken_after_their_input_has_lost_its_key`. The upgrade plans all stored stages again, which repairs affected views.
+**Test.** `coordinator/src/tests/replacements.rs`, `unused_stages_are_not_taken_after_their_input_has_lost_its_key`. The upgrade plans all stored stages again, which repairs affected views. It was not run without the fix.
 
 **Cost.** None.
 

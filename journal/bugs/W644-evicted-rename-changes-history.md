@@ -8,7 +8,7 @@
 
 **Fix.** The view's [summary](D607-dropped-former-input-blocks-history.md) has the last time at which a column changed. Evicted times before it give 72000, for reads and resumes.
 
-**Test.** `view_consistency/earlier_definitions.rs`, `an_evicted_definition_with_other_columns_is_refused`.
+**Test.** `view_consistency/earlier_definitions.rs`, `an_evicted_definition_with_other_columns_is_refused`. The end-to-end test fails on 86331099.
 
 **Cost.** Those times are refused for all columns of the view.
 

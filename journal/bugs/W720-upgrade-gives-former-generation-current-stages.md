@@ -6,6 +6,6 @@
 
 **Fix.** Each generation gets the stages of its own definition. Former definitions are bound again in the catalog of their time. Staged ones end, because their sessions are gone.
 
-**Test.** `coordinator/src/tests/replacements.rs`, `an_upgrade_plans_each_generation_from_its_own_definition`.
+**Test.** `coordinator/src/tests/replacements.rs`, `an_upgrade_plans_each_generation_from_its_own_definition`. It was not run without the fix.
 
 **Cost.** A former definition whose catalog is evicted cannot be bound, and keeps its plan. A failing plan would have destroyed the history that it is kept for.
