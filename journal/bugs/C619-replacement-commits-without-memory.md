@@ -8,6 +8,10 @@
 
 **Fix.** Only the leader approves, from the old generation's own reports ([C618](C618-stuck-view-cannot-be-replaced.md)). Every exceeded limit of a staged partition fails the statement.
 
-**Test.** `live_changes/stalled_views.rs`, `a_replacement_without_memory_for_the_old_rows_leaves_the_view_serving`. The end-to-end test fails on 86331099.
+**Test.** `live_changes/stalled_views.rs`, `a_replacement_without_memory_for_the_old_rows_leaves_the_view_serving`. It uses `--total-view-memory-limit-bytes`, because the outcome under `--memory-limit-bytes` depends on timing. On 86331099 its statement hangs. No deterministic test covers the failure of the stream itself.
 
 **Cost.** None.
+
+**Remainder.** The original case passed in one of two runs. In the other, on an overloaded machine, the statement succeeded and 5 of 23 reads gave 53200, because the worker had stopped a generation that
+served. The logs of that run are not kept. Reading `compute/src/view_memory.rs` gives two candidates: a staged build is not registered while it loads its snapshots, so a shortage
+then stops the serving generation; and after the commit, the ended generation has the same priority as its successor. Registering staged builds first, and stopping ended generations first, would address them. Neither was tried.

@@ -111,19 +111,16 @@ async fn repeated_replacements_keep_the_default_history() {
 
 #[tokio::test]
 async fn a_replacement_without_memory_for_the_old_rows_leaves_the_view_serving() {
-    let (_cluster, client) = start_with_flags(&["--set=compute.memory-limit-bytes=400000000"]).await;
+    let (_cluster, client) = start_with_flags(&["--set=compute.total-view-memory-limit-bytes=30000000"]).await;
     let define_view = |addend: i32| {
         format!(
             "CREATE OR REPLACE MATERIALIZED VIEW labels AS SELECT id, repeat(md5((id + {addend})::text), 8) FROM scans"
         )
     };
-    query_rows(&client, "CREATE TABLE scans AS SELECT generate_series(1, 400000) AS id").await;
+    query_rows(&client, "CREATE TABLE scans AS SELECT generate_series(1, 50000) AS id").await;
     query_rows(&client, &define_view(0)).await;
     let lookup = "SELECT length(repeat) FROM labels WHERE id = 5";
     assert_eq!(query_rows(&client, lookup).await, ["256"]);
-    // Whether both definitions fit depends on the allocator. The view must serve either way.
-    if let Err(error) = client.simple_query(&define_view(1)).await {
-        assert_eq!(error.code().unwrap().code(), "53200");
-    }
+    assert_eq!(query_error(&client, &define_view(1)).await.0, "53200");
     assert_eq!(query_rows(&client, lookup).await, ["256"]);
 }
