@@ -17,3 +17,4 @@ existing tests caught: a restored table has no `retention_start`.
 **Not changed.** Replacing every disk of a log without awaiting `/readyz` still destroys the archive (D25).
 
 **Test.** `a_backup_reports_the_times_that_its_deployment_has_lost` (history), which fails on 86331099, and `times_that_expired_under_a_shorter_retention_are_not_lost`.
+The first version of that test erased a worker's history. It failed in some runs, because the restarted worker replayed its log and the view computed the times again. It now restores a backup without its changes.

@@ -17,4 +17,5 @@ returns, the view runs again, or `drain --discard-history` removes the worker. R
 
 **Remainder.** While that worker is down, a read of the missing times gives 72000 instead of waiting. The rule for held changes has no test of its own.
 
-**Test.** `an_empty_disk_and_a_stale_one_do_not_prove_a_time_gone` (fencing).
+**Test.** `an_empty_disk_and_a_stale_one_do_not_prove_a_time_gone` (fencing). It first required the drain to wait, but a restarted worker can replay its log, from which the view
+computes the times again. It now requires that they stay readable.

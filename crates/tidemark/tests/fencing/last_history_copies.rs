@@ -51,13 +51,16 @@ async fn write_unshared_history(deployment: &mut Deployment, client: &Client, ro
     timestamp
 }
 
-/// Checks that a drain of the dead `ingest-1` waits, and that `timestamp` is readable once that worker has returned.
-async fn assert_drain_waits(deployment: &mut Deployment, client: &Client, timestamp: i64) {
+/// Drains the dead `ingest-1`, and checks that `timestamp` is readable once that worker has returned. The drain may end
+/// before that only if the view has computed the time again, from a log that a restarted worker has replayed.
+async fn assert_drain_keeps_time(deployment: &mut Deployment, client: &Client, timestamp: i64) {
     let output = deployment.run_tool("frontend-0", &["drain", "ingest-1", "--timeout=10s"]).await;
-    assert!(String::from_utf8_lossy(&output.stderr).contains("--discard-history"), "{output:?}");
-    deployment.start_nodes("ingest-1").await;
-    let output = deployment.run_tool("frontend-0", &["drain", "ingest-1", "--timeout=100s"]).await;
-    assert!(output.status.success(), "{output:?}");
+    if !output.status.success() {
+        assert!(String::from_utf8_lossy(&output.stderr).contains("still holds"), "{output:?}");
+        deployment.start_nodes("ingest-1").await;
+        let output = deployment.run_tool("frontend-0", &["drain", "ingest-1", "--timeout=100s"]).await;
+        assert!(output.status.success(), "{output:?}");
+    }
     assert_eq!(query_integer(client, &format!("SELECT max(total) FROM pages AS OF {timestamp}")).await, 21);
 }
 
@@ -72,7 +75,7 @@ async fn an_empty_disk_and_a_stale_one_do_not_prove_a_time_gone() {
         deployment.start_process(name, &[]).await;
     }
     wait_until_up(&client, "ingest-3").await;
-    assert_drain_waits(&mut deployment, &client, timestamp).await;
+    assert_drain_keeps_time(&mut deployment, &client, timestamp).await;
 }
 
 #[tokio::test]
@@ -93,7 +96,7 @@ async fn a_drain_of_two_dead_workers_keeps_the_times_that_only_they_have() {
         deployment.kill_processes(name).await;
         deployment.start_process(name, &[]).await;
     }
-    assert_drain_waits(&mut deployment, &client, timestamp).await;
+    assert_drain_keeps_time(&mut deployment, &client, timestamp).await;
 }
 
 #[tokio::test]

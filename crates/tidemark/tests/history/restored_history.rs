@@ -141,23 +141,29 @@ async fn a_restored_index_is_printed_with_the_present_names() {
 
 #[tokio::test]
 async fn a_backup_reports_the_times_that_its_deployment_has_lost() {
-    let (cluster, client) = start_cluster(1, &["--restart-delay=100ms"]).await;
-    let schema = "CREATE TABLE notes (id int PRIMARY KEY);
-        CREATE MATERIALIZED VIEW total WITH (RETAIN HISTORY FOR '1h') AS SELECT count(*) FROM notes";
-    query_rows(&client, schema).await;
+    let (source, client) = start_cluster(1, &[]).await;
+    let table = "CREATE TABLE notes (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 1";
+    query_rows(&client, &format!("{table} WITH (RETAIN HISTORY FOR '1h')")).await;
+    wait_until_archived(&client, "notes", 0, 1).await;
     let lost_timestamp = commit_statement(&client, "INSERT INTO notes VALUES (1)").await;
-    let last_timestamp = commit_statement(&client, "INSERT INTO notes VALUES (2)").await;
-    wait_until_archived(&client, "total", last_timestamp + 2000, 1).await;
-    wait_until_compacted(&client, "notes", last_timestamp).await;
-    cluster.get_node("compute-0").send_signal(libc::SIGKILL);
-    wait_until_true(&client, "SELECT count = 2 FROM total").await;
-    backups::restart_without_directories(&cluster, "ingest-0", &["history"]).await;
-    let mut reads = RecordedReads::new(&["SELECT * FROM total"]);
-    let timestamp = commit_statement(&client, "INSERT INTO notes VALUES (3)").await;
-    wait_until_archived(&client, "total", timestamp, 1).await;
+    query_rows(&client, "INSERT INTO notes VALUES (2)").await;
+    let source_path = source.get_directory().join("backup").display().to_string();
+    run_successful_tool(&source, &["backup", &source_path]);
+    // A deployment can compute erased changes again from its logs. One that is restored without them cannot.
+    let manifest_path = format!("{source_path}/manifest.json");
+    let mut manifest: serde_json::Value = serde_json::from_slice(&std::fs::read(&manifest_path).unwrap()).unwrap();
+    manifest["files"]
+        .as_object_mut()
+        .unwrap()
+        .retain(|name, _| name.split('-').nth(2).is_none_or(|lower| lower == "0"));
+    manifest.as_object_mut().unwrap().remove("checksum");
+    std::fs::write(manifest_path, manifest.to_string()).unwrap();
+    let (cluster, client) = start_cluster(1, &[]).await;
+    run_successful_tool(&cluster, &["restore", &source_path]);
+    assert_eq!(query_error(&client, &format!("SELECT * FROM notes AS OF {lost_timestamp}")).await.0, "72000");
+    let mut reads = RecordedReads::new(&["SELECT * FROM notes ORDER BY id"]);
     reads.record_results(&client).await;
-    assert_eq!(query_error(&client, &format!("SELECT * FROM total AS OF {lost_timestamp}")).await.0, "72000");
-    wait_until_true(&client, "SELECT gap_count = 1 FROM tidemark.archives").await;
+    query_rows(&client, "DELETE FROM notes").await;
 
     let [path, allowed_path] =
         ["failed", "allowed"].map(|name| cluster.get_directory().join(name).display().to_string());
@@ -165,8 +171,7 @@ async fn a_backup_reports_the_times_that_its_deployment_has_lost() {
     assert!(!failure.status.success(), "{failure:?}");
     let allowed = run_successful_tool(&cluster, &["backup", &allowed_path, "--allow-missing-history"]);
     let (target, target_client) = start_cluster(1, &[]).await;
-    let created_at = query_integer(&client, "SELECT created_at FROM tidemark.objects WHERE name = 'total'").await;
-    let warning = format!("lacks the retained history of public.total from timestamp {created_at} through");
+    let warning = format!("through {}, which its deployment had lost", manifest["timestamp"]);
     for output in [failure, allowed, run_successful_tool(&target, &["restore", &path])] {
         assert!(String::from_utf8_lossy(&output.stderr).contains(&warning), "{output:?}");
     }
