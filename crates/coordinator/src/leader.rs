@@ -602,7 +602,9 @@ impl WorkerHealth for ReportedHealth<'_> {
     }
 
     fn are_archives_complete(&self, log: LogId) -> bool {
+        let (changed_at, resume_history_ms) = (self.state.metadata.timestamp, to_millis(self.config.resume_history));
         self.monitor.is_history_complete(self.metadata, log)
+            && crate::retirement::are_archives_current(self.monitor, self.metadata, log, changed_at, resume_history_ms)
     }
 
     fn are_replicas_recoverable(&self, id: LogId, log: &LogDescriptor) -> bool {

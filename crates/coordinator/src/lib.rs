@@ -33,6 +33,7 @@ mod placement;
 mod reconciler;
 mod register;
 mod replacements;
+mod retirement;
 mod serving_ranges;
 mod serving_zones;
 mod slow_replicas;

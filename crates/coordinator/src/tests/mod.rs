@@ -9,6 +9,7 @@ mod log_membership;
 mod reconciler;
 mod replacements;
 mod requests;
+mod retirement;
 mod running_time;
 mod versions;
 mod witnesses;
