@@ -9,6 +9,7 @@ mod crate_dependencies;
 mod differential;
 mod disk_format;
 mod dropped_relations;
+mod dumps;
 mod faults;
 mod faults_of_other_systems;
 mod fencing;

@@ -122,6 +122,27 @@ impl Session {
         Ok(())
     }
 
+    /// Discards the transaction's only statement so far and reserves what it has read, unless that is too little or took too
+    /// long. Returns whether the statement must run again. It is for statements whose clients never retry a conflict.
+    pub(super) async fn restart_with_reservation(&mut self, contention: &mut Contention) -> SqlResult<bool> {
+        let Some(snapshot) = self.transaction.snapshot.as_ref().filter(|_| self.transaction.retried_block.is_none())
+        else {
+            return Ok(false);
+        };
+        contention.reservation = Some(ReadReservation::new(snapshot.timestamp));
+        self.attach_reservation(contention);
+        if contention.next_reads.is_none() {
+            return Ok(false);
+        }
+        (self.transaction.snapshot, self.transaction.pending_ddl) = (None, None);
+        self.restart_work()?;
+        self.start_retry(contention, 0).await?;
+        let contention = std::mem::replace(contention, Contention::new());
+        self.transaction.retried_block =
+            Some(Box::new(ConflictedBlock { contention, first_relations: None, failed_at: Instant::now() }));
+        Ok(true)
+    }
+
     /// Treats the transaction as a retry of the session's conflicted block, if its statement `compiled` suggests that.
     pub(super) async fn resume_conflicted_block(&mut self, compiled: &Compiled) -> SqlResult<()> {
         let Some(mut block) = self.conflicted_block.take_if(|_| !compiled.dependencies.is_empty()) else {

@@ -16,6 +16,7 @@ use tidemark_sql::plan::{DdlStep, LOCK_TAG, StepStatement};
 use tokio::time::Instant;
 
 use super::Session;
+use super::contention::Contention;
 use super::context::borrow_context;
 use super::execute::Position;
 use super::pending_ddl::{DdlSource, PendingDdl, get_ddl_plan};
@@ -27,6 +28,9 @@ use super::transaction::Block;
 use super::write::{CopyData, MAX_RETRY_TIME};
 use crate::protocol::Severity;
 use crate::statement::{Compiled, Parsed};
+
+/// Each further attempt of a replacement follows the commit of another one below the same view.
+const MAX_REPLANNING_ATTEMPTS: usize = 256;
 
 impl Session {
     /// Runs DDL, and commits the transaction if it is implicit and ends here.
@@ -42,15 +46,29 @@ impl Session {
         let (is_autocommit, retry_deadline) = (is_last && self.transaction.is_fresh(), Instant::now() + MAX_RETRY_TIME);
         // Without steps, the commit repeats the statements itself.
         let is_repeatable = is_autocommit && !get_ddl_plan(&prepared.compiled.action)?.steps.is_empty();
+        let copies_rows =
+            get_ddl_plan(&prepared.compiled.action)?.tag == "CREATE TABLE AS" && self.transaction.is_fresh();
+        let mut contention = Contention::new();
         loop {
-            match self.run_ddl_attempt(prepared, is_last).await {
+            let attempt = async {
+                let mut outcome = self.run_ddl_statement(prepared, is_last).await?;
+                if copies_rows && is_last {
+                    self.attach_reservation(&mut contention);
+                } else if copies_rows && self.restart_with_reservation(&mut contention).await? {
+                    outcome = self.run_ddl_statement(prepared, is_last).await?;
+                }
+                self.finish_ddl_statement(outcome, is_last).await
+            };
+            match Box::pin(attempt).await {
                 Err(error)
                     if is_repeatable
                         && error.state == SqlState::SERIALIZATION_FAILURE
                         && self.transaction.is_fresh()
                         && Instant::now() < retry_deadline =>
                 {
-                    self.timeline.discard_oracle_answer();
+                    let published = self.frontend.node.control.get_published().timestamp;
+                    contention.record_conflict(published);
+                    self.start_retry(&mut contention, published).await?;
                 }
                 result => return result,
             }
@@ -95,8 +113,12 @@ impl Session {
         Ok((compiled, row_count))
     }
 
-    async fn run_ddl_attempt(&mut self, prepared: &Prepared, is_last: bool) -> SqlResult<()> {
-        let (compiled, row_count) = self.run_ddl_statement(prepared, is_last).await?;
+    /// Commits if the statement `is_last`, and reports the result of [`Self::run_ddl_statement`].
+    async fn finish_ddl_statement(
+        &mut self,
+        (compiled, row_count): (Arc<Compiled>, Option<u64>),
+        is_last: bool,
+    ) -> SqlResult<()> {
         let plan = get_ddl_plan(&compiled.action)?;
         if is_last {
             self.commit_changes().await?;
@@ -204,9 +226,34 @@ impl Session {
         rows: Option<CommitRequest>,
         guards: Vec<CatalogOp>,
     ) -> SqlResult<()> {
+        let mut ddl = self.rebase_statements(&ddl).await?.unwrap_or(ddl);
+        if rows.as_ref().is_none_or(|request| !request.has_changes()) {
+            for _ in 1..MAX_REPLANNING_ATTEMPTS {
+                match self.commit_checked_ddl(ddl.clone(), rows.clone(), guards.clone()).await {
+                    Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => {
+                        ddl = self.rebase_statements(&ddl).await?.ok_or(error)?
+                    }
+                    result => return result,
+                }
+            }
+        }
+        self.commit_checked_ddl(ddl, rows, guards).await
+    }
+
+    /// Calls [`PendingDdl::rebase_statements`] with the current catalog.
+    async fn rebase_statements(&mut self, ddl: &PendingDdl) -> SqlResult<Option<PendingDdl>> {
         // In a string of statements, the cached answer is the transaction's own snapshot.
         self.timeline.discard_oracle_answer();
-        ddl.check_statements(self.ask_oracle().await?.catalog)?;
+        let catalog = self.ask_oracle().await?.catalog;
+        ddl.rebase_statements(catalog, &self.frontend.node.control).await
+    }
+
+    async fn commit_checked_ddl(
+        &mut self,
+        ddl: PendingDdl,
+        rows: Option<CommitRequest>,
+        guards: Vec<CatalogOp>,
+    ) -> SqlResult<()> {
         let mut operations = Vec::from_iter(guards.into_iter().chain(self.collect_operations(&ddl)?));
         let Some(mut request) = rows else { return self.commit_operations(operations).await? };
         let staging = self.stage_replacements(&mut operations, request.has_changes()).await?;

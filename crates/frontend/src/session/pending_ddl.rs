@@ -1,11 +1,11 @@
 //! The uncommitted DDL of a transaction, and the catalog that its statements see.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidemark_catalog::{Catalog, CatalogOp, IdKind, build_concurrent_ddl_error};
+use tidemark_catalog::{Catalog, CatalogCondition, CatalogOp, IdKind, build_concurrent_ddl_error};
 use tidemark_client::ControlClient;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_sql::BindContext;
@@ -44,8 +44,44 @@ struct DdlStatement {
     /// What the binder returned, without passwords.
     bound_operations: Vec<CatalogOp>,
     bound_steps: Vec<tidemark_sql::plan::DdlStep>,
+    bound_conditions: BTreeSet<CatalogCondition>,
     /// What the commit applies, with guards and reserved identifiers.
     operations: Vec<CatalogOp>,
+}
+
+impl DdlStatement {
+    /// Applies the operations to the later `catalog`. Fails unless `plan`, which is this statement there, has the same effect.
+    fn apply_unchanged(&self, plan: &DdlPlan, catalog: &Catalog) -> SqlResult<Arc<Catalog>> {
+        if erase_passwords(plan) != self.bound_operations || plan.steps != self.bound_steps {
+            return Err(build_concurrent_ddl_error(format_args!("an object that {} uses changed", plan.tag)));
+        }
+        let mut next_catalog = catalog.clone();
+        self.operations.iter().try_for_each(|operation| next_catalog.apply(operation, 0))?;
+        Ok(Arc::new(next_catalog))
+    }
+
+    /// Returns whether `plan`, which is this statement in the later `catalog`, replaces a view in the same way, and
+    /// differs only because views above that one have other definitions there.
+    fn has_changed_dependents(&self, plan: &DdlPlan, catalog: &Catalog) -> bool {
+        fn list_own_operations(operations: &[CatalogOp]) -> impl Iterator<Item = &CatalogOp> {
+            operations.iter().filter(|operation| {
+                !matches!(operation, CatalogOp::ReplaceDefinition { create_sql, .. } if create_sql.is_empty())
+            })
+        }
+        let Some(&CatalogOp::ReplaceDefinition { id: root, .. }) = list_own_operations(&plan.operations).last() else {
+            return false;
+        };
+        let dependents = catalog.list_transitive_dependents([root]);
+        let is_own = |condition: &&CatalogCondition| match condition {
+            CatalogCondition::RevisionNumber { id, .. } => *id == root || dependents.iter().all(|item| item.id != *id),
+            _ => true,
+        };
+        plan.conditions != self.bound_conditions
+            && plan.steps.is_empty()
+            && self.bound_steps.is_empty()
+            && plan.conditions.iter().filter(is_own).eq(self.bound_conditions.iter().filter(is_own))
+            && list_own_operations(&plan.operations).eq(list_own_operations(&self.bound_operations))
+    }
 }
 
 /// The DDL statements of a transaction so far.
@@ -101,7 +137,9 @@ impl PendingDdl {
         let mut operations = Vec::from_iter(conditions.map(CatalogOp::Require));
         let user = &source.context.user;
         operations.extend((user != user.get_session_user()).then(|| CatalogOp::RequireRole(user.clone())));
-        for operation in &tidemark_source::expand_operations(&plan.operations, &self.catalog).await? {
+        for operation in &mut tidemark_source::expand_operations(&plan.operations, &self.catalog).await? {
+            tidemark_sql::resolve_key_name(&catalog, operation);
+            let operation = &*operation;
             if let CatalogOp::AlterRole { options, .. } = operation
                 && let Some((setting, Some(text))) = &options.setting
             {
@@ -123,6 +161,7 @@ impl PendingDdl {
             source,
             bound_operations: erase_passwords(plan),
             bound_steps: plan.steps.clone(),
+            bound_conditions: plan.conditions.clone(),
             operations,
         }));
         Ok(self)
@@ -171,15 +210,30 @@ impl PendingDdl {
             return Ok(());
         }
         for statement in &self.statements {
-            let plan = statement.source.compile_plan(&catalog)?;
-            if erase_passwords(&plan) != statement.bound_operations || plan.steps != statement.bound_steps {
-                return Err(build_concurrent_ddl_error(format_args!("an object that {} uses changed", plan.tag)));
-            }
-            let mut next_catalog = Arc::unwrap_or_clone(catalog);
-            statement.operations.iter().try_for_each(|operation| next_catalog.apply(operation, 0))?;
-            catalog = Arc::new(next_catalog);
+            catalog = statement.apply_unchanged(&statement.source.compile_plan(&catalog)?, &catalog)?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::check_statements`], but returns other operations if a replacement must plan the views above it again,
+    /// which is no effect that the client has seen.
+    pub async fn rebase_statements(&self, catalog: Arc<Catalog>, control: &ControlClient) -> SqlResult<Option<Self>> {
+        if catalog.get_version() == self.base_version {
+            return Ok(None);
+        }
+        let (mut checked, mut has_new_operations) = (Self::new(catalog), false);
+        for statement in &self.statements {
+            let plan = statement.source.compile_plan(&checked.catalog)?;
+            if statement.has_changed_dependents(&plan, &checked.catalog) {
+                checked = checked.append_statement(statement.source.clone(), &plan, false, control).await?;
+                has_new_operations = true;
+                continue;
+            }
+            checked.catalog = statement.apply_unchanged(&plan, &checked.catalog)?;
+            checked.statements.push(statement.clone());
+        }
+        let PendingDdl { catalog, base_version, statements, .. } = checked;
+        Ok(has_new_operations.then(|| Self { catalog, base_version, statements, ..self.clone() }))
     }
 }
 

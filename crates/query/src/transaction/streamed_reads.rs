@@ -30,7 +30,7 @@ impl Transaction {
     pub fn get_streamability(&self, query: &PreparedQuery) -> Streamability {
         match &query.stream_plan {
             None => Streamability::None,
-            Some(_) if self.has_uncommitted_changes() => Streamability::None,
+            Some(_) if self.has_uncommitted_changes() && !self.reads_committed_tables(query) => Streamability::None,
             Some(plan) if plan.is_cheap && query.gated_plan.is_none() => {
                 if plan.can_end_early() {
                     Streamability::EndsEarly
@@ -41,6 +41,16 @@ impl Transaction {
             // A stream has no second attempt, so it can raise an error that the gated plan would avoid.
             Some(_) => Streamability::Costly,
         }
+    }
+
+    /// Returns whether `query` follows DDL, but reads only tables that the transaction has neither created nor written, as
+    /// the copy of `ADD PRIMARY KEY` does.
+    fn reads_committed_tables(&self, query: &PreparedQuery) -> bool {
+        self.committed_catalog.as_ref().is_some_and(|catalog| {
+            query.get_collections().iter().all(|id| {
+                catalog.get_item(*id).is_some_and(|item| item.as_table().is_some()) && !self.writes.has_table(*id)
+            })
+        })
     }
 
     /// Starts `query`, whose scan is read in pages of at most `max_page_bytes`. `catalog` is that of `context`. The caller

@@ -270,6 +270,8 @@ pub(super) struct Grouping<'a> {
     pub merged_columns: &'a BTreeMap<ColumnId, MergedColumn>,
     /// For each of `set_keys`, an unused identifier for its value as a field of a whole row.
     pub row_field_keys: BTreeMap<ColumnId, ColumnId>,
+    /// The ungrouped columns that are usable because the primary key of their table is grouped.
+    pub dependent_columns: Vec<ColumnId>,
 }
 
 impl Grouping<'_> {
@@ -342,7 +344,7 @@ impl Grouping<'_> {
     }
 
     /// Returns whether the primary key of the table of column `id` is grouped in every set.
-    fn is_dependent_column(&self, id: ColumnId) -> bool {
+    pub fn is_dependent_column(&self, id: ColumnId) -> bool {
         let is_grouped = |id: &ColumnId| match self.has_sets() {
             true => self.sets.iter().all(|set| set.contains(id)),
             false => self.keys.iter().any(|(key, _)| key == id),
@@ -357,6 +359,7 @@ impl Grouping<'_> {
     fn add_dependent_column(&mut self, id: ColumnId) -> SqlResult<()> {
         if self.is_dependent_column(id) {
             self.keys.push((id, ScalarExpr::Column(id)));
+            self.dependent_columns.push(id);
             return Ok(());
         }
         let owner = self.scope.relations.iter().find_map(|relation| {

@@ -13,6 +13,7 @@ mod comparison;
 mod copy;
 mod ddl;
 mod dependents;
+mod dump_analysis;
 mod expression;
 mod from;
 mod function;
@@ -56,6 +57,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use catalog_reader::CatalogReader;
 pub(crate) use ddl::generate_name;
+pub(crate) use dump_analysis::analyze_stored_query;
 pub(crate) use literal_offsets::add_literal_offsets;
 pub(crate) use qualifiers::find_qualified_input;
 use scope::{Frame, ScopeColumn};

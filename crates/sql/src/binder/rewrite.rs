@@ -71,6 +71,8 @@ impl Binder<'_> {
                 |index| OrderItem { expression: build_field(index), descending: false, nulls_first: false };
             rewritten.order_by.extend(fields.map(|(index, _)| build_item(index)));
         }
+        let first_column = relation.columns.first().map(|column| column.id);
+        self.stored.analysis.iter_mut().for_each(|analysis| analysis.whole_row_columns.extend(first_column));
         Ok(Some(rewritten))
     }
 

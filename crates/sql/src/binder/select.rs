@@ -215,7 +215,9 @@ impl Binder<'_> {
         let mut targets = Vec::with_capacity(items.len());
         for SelectItem { expression, alias } in items {
             if let Expr::Wildcard(relation) = expression {
-                for column in self.expand_wildcard(relation.as_ref())? {
+                let columns = self.expand_wildcard(relation.as_ref())?;
+                self.record_wildcard_expansion(alias.as_deref(), &columns);
+                for column in columns {
                     self.record_reference(column.id, column.scalar_type)?;
                     targets.push(Target { source: Source::Bound(column.to_value()), name: column.name });
                 }
@@ -405,6 +407,7 @@ impl Binder<'_> {
             sets,
             merged_columns: &self.merged_columns,
             row_field_keys,
+            dependent_columns: Vec::new(),
         };
         let key_ids: Vec<_> = keys.iter().map(|key| key.id).collect();
         // Any other expression with the value of several keys reads the one of the first target.
@@ -428,6 +431,7 @@ impl Binder<'_> {
             .chain(&mut projection.window_steps)
             .chain(&mut projection.having_steps)
             .try_for_each(|step| grouping.rewrite_step(step))?;
+        self.stored.analysis.iter_mut().for_each(|analysis| analysis.record_grouped_keys(&grouping));
         // `GROUPING` instead describes the one that `GROUP BY` names first.
         grouping.keys.sort_by_key(|(id, _)| key_ids.iter().position(|key_id| key_id == id).unwrap_or(usize::MAX));
         Ok(grouping.keys)

@@ -59,6 +59,8 @@ pub(super) struct StoredState {
     pub schema_oids: BTreeMap<String, u32>,
     /// The entry of `FROM` that a marker of [`super::qualifiers`] names.
     pub marked_relation: Option<ObjectName>,
+    /// Present only for [`super::analyze_stored_query`].
+    pub analysis: Option<super::dump_analysis::QueryAnalysis>,
     /// Whether a record can have a field of type `timestamptz`, or of its array.
     pub has_instant_field: bool,
 }
@@ -72,6 +74,7 @@ impl StoredState {
     /// Records that the statement reads `item`, whose stored columns are `columns`.
     pub fn record_item_use(&mut self, item: &Item, columns: &[ScopeColumn]) {
         self.read_items.insert(item.id);
+        self.analysis.iter_mut().for_each(|analysis| analysis.record_item_columns(item.id, columns));
         // The fields of stored records are unknown.
         self.has_instant_field |= item.is_collection()
             && columns.iter().any(|column| column.scalar_type.get_element_type() == Some(ScalarType::Record));

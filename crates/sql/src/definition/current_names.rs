@@ -6,7 +6,7 @@ use tidemark_catalog::{Catalog, Item, ViewEnvironment, ViewInput, format_name};
 use tidemark_expr::quote_identifier;
 
 use crate::ast::{Alias, ObjectName};
-use crate::binder::{find_qualified_input, generate_name};
+use crate::binder::{analyze_stored_query, find_qualified_input, generate_name};
 use crate::parser::{Reference, ReferencedNames, rewrite_references};
 use crate::system::find_schema_oid;
 
@@ -33,6 +33,46 @@ pub(crate) fn format_query(
     environment: &ViewEnvironment,
     is_self_contained: bool,
 ) -> String {
+    if !is_self_contained {
+        return rewrite_query(catalog, text, environment, AddedColumns::Visible);
+    }
+    match expand_wildcards_for_tables(catalog, text, environment) {
+        Some(expanded) => rewrite_query(catalog, &expanded, environment, AddedColumns::Renamed(0)),
+        None => rewrite_query(catalog, text, environment, AddedColumns::Omitted),
+    }
+}
+
+/// How an entry of `FROM` treats the columns that are newer than its view.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AddedColumns {
+    /// The reader of the text hides them.
+    Visible,
+    /// The entry is a subquery without them. That has no primary key, and its whole row lacks them too.
+    Omitted,
+    /// They get aliases with this number of the entry, which no name and no `NATURAL` join matches. `*` includes them.
+    Renamed(usize),
+}
+
+/// Returns `text` without wildcards, if it needs the whole row or the primary key of an input that has gained columns.
+fn expand_wildcards_for_tables(catalog: &Catalog, text: &str, environment: &ViewEnvironment) -> Option<String> {
+    let has_added_columns = |input: &&ViewInput| {
+        catalog.find_input_item(input).is_some_and(|item| {
+            item.list_visible_columns().any(|(index, _)| input.find_column_name(item, index).is_none())
+        })
+    };
+    environment.inputs.iter().find(has_added_columns)?;
+    // Only the functions that build JSON accept a whole row. A dump prints each view once per view, and binding is slow.
+    let lowercase = text.to_ascii_lowercase();
+    ["json", "group"].into_iter().find(|word| lowercase.contains(word))?;
+    let analysis = analyze_stored_query(catalog, text, environment)?;
+    let mut widened =
+        environment.inputs.iter().filter(has_added_columns).filter_map(|input| catalog.find_input_item(input));
+    let needs_tables = analysis.reads_added_columns || widened.any(|item| analysis.grouped_keys.contains(&item.id));
+    needs_tables.then(|| analysis.expand_wildcards(text))?
+}
+
+fn rewrite_query(catalog: &Catalog, text: &str, environment: &ViewEnvironment, added_columns: AddedColumns) -> String {
+    let is_self_contained = added_columns != AddedColumns::Visible;
     let is_rewritten = |input: &ViewInput| is_self_contained || rename_input(catalog, input) != *input;
     if !environment.inputs.iter().any(is_rewritten) && environment.schema_oids.is_empty() {
         return text.to_owned();
@@ -44,14 +84,14 @@ pub(crate) fn format_query(
     let needs_alias = |input: &ViewInput| {
         find_item(&ObjectName::from(&input.name)).is_some_and(|(input, item)| {
             let alias = Alias { name: input.name.item.clone(), columns: Vec::new() };
-            format_from_entry(input, item, &alias, is_self_contained) != format_name(&input.name)
+            format_from_entry(input, item, &alias, added_columns) != format_name(&input.name)
         })
     };
     let aliases = generate_aliases(catalog, text, environment, needs_alias);
-    let format_entry = |name: &ObjectName, alias: Option<&Alias>| {
+    let format_entry = |name: &ObjectName, alias: Option<&Alias>, added_columns| {
         let (input, item) = find_item(name)?;
         let name = aliases.get(&ObjectName::from(&input.name)).unwrap_or(&input.name.item).clone();
-        Some(format_from_entry(input, item, alias.unwrap_or(&Alias { name, columns: Vec::new() }), is_self_contained))
+        Some(format_from_entry(input, item, alias.unwrap_or(&Alias { name, columns: Vec::new() }), added_columns))
     };
     let find_alias = |qualifier: &ObjectName, reference_index| match qualifier.schema {
         Some(_) => aliases.get(qualifier),
@@ -60,8 +100,14 @@ pub(crate) fn format_query(
     };
     let mut reference_indexes = 0..;
     let result = rewrite_references(text, true, |reference| match (reference, reference_indexes.next()?) {
-        (Reference::Relation(name, alias), _) => format_entry(name, alias.as_ref()),
-        (Reference::Scan(name), _) => Some(format!("SELECT * FROM {}", format_entry(name, None)?)),
+        (Reference::Relation(name, alias), index) if matches!(added_columns, AddedColumns::Renamed(_)) => {
+            format_entry(name, alias.as_ref(), AddedColumns::Renamed(index))
+        }
+        (Reference::Relation(name, alias), _) => format_entry(name, alias.as_ref(), added_columns),
+        (Reference::Scan(name), _) => {
+            let added_columns = if is_self_contained { AddedColumns::Omitted } else { AddedColumns::Visible };
+            Some(format!("SELECT * FROM {}", format_entry(name, None, added_columns)?))
+        }
         (Reference::Literal(name), _) => Some(quote_string(&format_name(&find_item(name)?.1.name))),
         (Reference::Schema(name), _) => format_schema_literal(catalog, name, *environment.schema_oids.get(name)?),
         (Reference::Column(Some(relation), name), index) => {
@@ -121,11 +167,11 @@ pub(super) fn quote_string(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-fn format_from_entry(input: &ViewInput, item: &Item, alias: &Alias, hides_added_columns: bool) -> String {
+fn format_from_entry(input: &ViewInput, item: &Item, alias: &Alias, added_columns: AddedColumns) -> String {
     let is_known = |index: &usize| input.find_column_name(item, *index).is_some();
     let mut indexes = Vec::from_iter(item.list_visible_columns().map(|(index, _)| index));
     let mut entry = format_name(&item.name);
-    let is_subquery = hides_added_columns && !indexes.iter().all(is_known);
+    let is_subquery = added_columns == AddedColumns::Omitted && !indexes.iter().all(is_known);
     if is_subquery {
         indexes.retain(is_known);
         entry = format!("(SELECT {} FROM {entry})", item.format_columns(indexes.iter().copied()));
@@ -136,6 +182,7 @@ fn format_from_entry(input: &ViewInput, item: &Item, alias: &Alias, hides_added_
             let position = input.columns.iter().position(|name| name == known);
             position.and_then(|position| alias.columns.get(position)).unwrap_or(known).clone()
         }
+        None if let AddedColumns::Renamed(number) = added_columns => format!("added_column_{number}_{index}"),
         None if input.columns.iter().chain(&alias.columns).any(|name| name == get_name(index)) => {
             format!("added_column_{index}")
         }

@@ -78,6 +78,15 @@ pub(crate) fn parse_query_with_legacy_keys(text: &str) -> SqlResult<Box<Query>> 
     })
 }
 
+/// Like [`parse_query`], and returns the byte range of each `*` and `relation.*` in a select list. The alias of such an item
+/// is the index of its range.
+pub(crate) fn parse_query_with_wildcard_ranges(text: &str) -> SqlResult<(Box<Query>, Vec<std::ops::Range<usize>>)> {
+    parse_stored(text, |parser| {
+        parser.wildcard_ranges = Some(Vec::new());
+        Ok((parser.parse_query()?, parser.wildcard_ranges.take().unwrap_or_default()))
+    })
+}
+
 fn parse_stored<T>(text: &str, rule: impl FnOnce(&mut Parser<'_>) -> SqlResult<T>) -> SqlResult<T> {
     parse_completely(text, |parser| {
         parser.is_stored = true;
@@ -105,6 +114,7 @@ fn parse_completely<T>(text: &str, rule: impl FnOnce(&mut Parser<'_>) -> SqlResu
         has_legacy_keys: false,
         reference_counts: Default::default(),
         references: None,
+        wildcard_ranges: None,
     };
     let result = rule(&mut parser)?;
     match parser.peek_kind() {
@@ -136,6 +146,8 @@ struct Parser<'a> {
     reference_counts: std::collections::BTreeMap<String, usize>,
     /// Present only for [`rewrite_references`].
     references: Option<references::References>,
+    /// See [`parse_query_with_wildcard_ranges`].
+    wildcard_ranges: Option<Vec<std::ops::Range<usize>>>,
 }
 
 impl<'a> Parser<'a> {

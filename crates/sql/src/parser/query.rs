@@ -281,6 +281,16 @@ impl Parser<'_> {
     }
 
     pub(super) fn parse_select_item(&mut self) -> SqlResult<SelectItem> {
+        let first_index = self.index;
+        let mut item = self.parse_expression_and_alias()?;
+        if let (Some(ranges), Expr::Wildcard(_)) = (&mut self.wildcard_ranges, &item.expression) {
+            item.alias = Some(ranges.len().to_string());
+            ranges.push(self.tokens[first_index].start as usize..self.tokens[self.index - 1].end as usize);
+        }
+        Ok(item)
+    }
+
+    fn parse_expression_and_alias(&mut self) -> SqlResult<SelectItem> {
         if self.accept("*") {
             return Ok(SelectItem { expression: Expr::Wildcard(None), alias: None });
         }

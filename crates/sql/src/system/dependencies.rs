@@ -17,6 +17,17 @@ fn list_rules(catalog: &Catalog) -> impl Iterator<Item = (&Item, u32)> {
     views.map(|view| (&**view, get_item_oid(view) + OIDS_PER_ITEM - 1))
 }
 
+/// Lists the tables without whose primary key the query of `view` is invalid.
+fn list_grouped_keys<'a>(catalog: &'a Catalog, view: &'a Item) -> impl Iterator<Item = &'a Item> {
+    let source = crate::definition::find_view_source(catalog, view);
+    let analysis = (source.filter(|(text, _)| text.to_ascii_lowercase().contains("group")))
+        .and_then(|(text, environment)| crate::binder::analyze_stored_query(catalog, text, &environment));
+    analysis
+        .into_iter()
+        .flat_map(|analysis| analysis.grouped_keys)
+        .filter_map(|id| catalog.get_item(id).map(|item| &**item))
+}
+
 pub(super) fn build_rules(catalog: &Catalog, rows: &mut Rows<'_>) {
     for (view, oid) in list_rules(catalog) {
         push_row!(rows, { oid: oid, rulename: "_RETURN", ev_class: get_item_oid(view), ev_type: "1", ev_enabled: "O", is_instead: true });
@@ -31,8 +42,20 @@ pub(super) fn build_dependencies(catalog: &Catalog, rows: &mut Rows<'_>) {
             classid: get_class_oid(class), objid: oid, refclassid: get_class_oid(referenced_class), refobjid: referenced_oid, deptype: kind,
         });
     };
+    // `pg_dump` orders the refreshes only of those materialized views that depend on something themselves.
+    for item in catalog.list_items().filter(|item| item.as_index().is_none()) {
+        let Some(schema_oid) = find_schema_oid(catalog, &item.name.schema) else { continue };
+        push_dependency(("pg_class", get_item_oid(item)), ("pg_namespace", schema_oid), "n");
+    }
     for (view, oid) in list_rules(catalog) {
         push_dependency(("pg_rewrite", oid), ("pg_class", get_item_oid(view)), "i");
+        for table in list_grouped_keys(catalog, view) {
+            push_dependency(
+                ("pg_rewrite", oid),
+                ("pg_constraint", get_item_oid(table) + KEY_CONSTRAINT_OID_OFFSET),
+                "n",
+            );
+        }
         for input in view.dependencies.iter().filter_map(|id| catalog.get_item(*id)) {
             push_dependency(("pg_rewrite", oid), ("pg_class", get_item_oid(input)), "n");
         }

@@ -32,7 +32,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         |catalog, rows| {
             for class in list_tables(catalog, rows.user, |_| true) {
                 push_row!(rows, {
-                    table_catalog: DATABASE_NAME, table_schema: class.schema, table_name: class.name,
+                    table_catalog: DATABASE_NAME, table_schema: class.schema, table_name: &*class.name,
                     table_type: if class.kind == "r" { "BASE TABLE" } else { "VIEW" }, is_insertable_into: format_flag(class.kind == "r"),
                 });
             }
@@ -71,7 +71,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
             for constraint in list_visible_constraints(catalog, rows.user, |privilege| privilege != Privilege::Select) {
                 let table = &constraint.on.name;
                 push_row!(rows, {
-                    constraint_catalog: DATABASE_NAME, constraint_schema: &table.schema, constraint_name: constraint.name,
+                    constraint_catalog: DATABASE_NAME, constraint_schema: &table.schema, constraint_name: &*constraint.name,
                     table_catalog: DATABASE_NAME, table_schema: &table.schema, table_name: &table.item,
                     constraint_type: if constraint.index_oid.is_some() { "PRIMARY KEY" } else { "CHECK" },
                 });
@@ -88,7 +88,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
                 let table = &key.on.name;
                 for (column, position) in key.columns.iter().zip(1..) {
                     push_row!(rows, {
-                        constraint_catalog: DATABASE_NAME, constraint_schema: &table.schema, constraint_name: key.name,
+                        constraint_catalog: DATABASE_NAME, constraint_schema: &table.schema, constraint_name: &*key.name,
                         table_catalog: DATABASE_NAME, table_schema: &table.schema, table_name: &table.item,
                         column_name: &key.on.get_columns()[*column].name, ordinal_position: position,
                     });
@@ -158,7 +158,7 @@ fn build_columns(catalog: &Catalog, rows: &mut Rows<'_>) {
                 if let ScalarType::Varchar(length) | ScalarType::Char(length) = scalar_type { length } else { None };
             let (precision, scale) = get_precision(scalar_type);
             push_row!(rows, {
-                table_catalog: DATABASE_NAME, table_schema: class.schema, table_name: class.name, column_name: &column.name,
+                table_catalog: DATABASE_NAME, table_schema: class.schema, table_name: &*class.name, column_name: &column.name,
                 ordinal_position: position, column_default: *default, is_nullable: format_flag(column.nullable),
                 data_type: &data_type, character_maximum_length: length, numeric_precision: precision, numeric_scale: scale,
                 udt_schema: "pg_catalog", udt_name: &type_name,

@@ -7,6 +7,7 @@ mod absent_objects;
 mod access_list;
 mod dependencies;
 mod information_schema;
+mod key_names;
 mod objects;
 mod privileges;
 mod relations;
@@ -20,6 +21,7 @@ use std::sync::LazyLock;
 use tidemark_expr::RelationExpr;
 use tidemark_repr::{Column, Datum, Row, ScalarType};
 
+pub use key_names::resolve_key_name;
 pub(crate) use types::find_procedure_oid;
 
 use tidemark_catalog::Catalog;
@@ -41,6 +43,8 @@ const FIXED_OIDS: [(&str, u32); 7] = [
 /// Item `n` and its primary key have the [`OIDS_PER_ITEM`] object identifiers from this plus `n * OIDS_PER_ITEM`.
 const FIRST_ITEM_OID: u32 = 16_384;
 const OIDS_PER_ITEM: u32 = 4;
+/// Among those, the index of a primary key has the second, and its constraint the third.
+const KEY_CONSTRAINT_OID_OFFSET: u32 = 2;
 /// The object identifier of the bootstrap superuser, which owns the system relations.
 const SUPERUSER_OID: u32 = tidemark_catalog::DEFAULT_ROLE_OID;
 

@@ -1,5 +1,7 @@
 //! The relations of `pg_catalog` that describe schemas, roles, relations, columns, indexes and constraints.
 
+use std::borrow::Cow;
+
 use tidemark_catalog::{Grants, Item, ItemKind};
 use tidemark_expr::quote_identifier;
 use tidemark_repr::{Column, Datum, Row};
@@ -111,7 +113,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         "schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool",
         |catalog, rows| {
             for class in list_classes(catalog).filter(|class| class.kind == "r") {
-                push_row!(rows, { schemaname: class.schema, tablename: class.name, tableowner: class.owner, hasindexes: class.has_index });
+                push_row!(rows, { schemaname: class.schema, tablename: &*class.name, tableowner: class.owner, hasindexes: class.has_index });
             }
         },
     ),
@@ -144,7 +146,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
         |catalog, rows| {
             for index in list_indexes(catalog) {
                 let (table, definition) = (&index.on.name, index.format_definition());
-                push_row!(rows, { schemaname: &table.schema, tablename: &table.item, indexname: index.name, indexdef: &definition });
+                push_row!(rows, { schemaname: &table.schema, tablename: &table.item, indexname: &*index.name, indexdef: &definition });
             }
         },
     ),
@@ -154,7 +156,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
 pub(super) struct Class<'a> {
     pub oid: u32,
     pub schema: &'a str,
-    pub name: &'a str,
+    pub name: Cow<'a, str>,
     pub owner: &'a str,
     /// `None` for a system relation, which every role may read, and for an index.
     pub grants: Option<&'a Grants>,
@@ -174,7 +176,7 @@ pub(super) struct Attribute<'a> {
 /// A secondary index or a primary key.
 pub(super) struct IndexEntry<'a> {
     pub oid: u32,
-    pub name: &'a str,
+    pub name: Cow<'a, str>,
     pub on: &'a Item,
     pub columns: &'a [usize],
     pub is_primary: bool,
@@ -182,7 +184,7 @@ pub(super) struct IndexEntry<'a> {
 
 pub(super) struct ConstraintEntry<'a> {
     pub oid: u32,
-    pub name: &'a str,
+    pub name: Cow<'a, str>,
     pub on: &'a Item,
     pub columns: Vec<usize>,
     /// The index of a primary key, or `None` for a `CHECK` constraint.
@@ -196,26 +198,27 @@ impl IndexEntry<'_> {
     }
 
     pub fn format_definition(&self) -> String {
-        let [name, schema, table] = [self.name, &self.on.name.schema, &self.on.name.item].map(quote_identifier);
+        let [name, schema, table] = [&*self.name, &self.on.name.schema, &self.on.name.item].map(quote_identifier);
         let unique = if self.is_primary { "UNIQUE " } else { "" };
         format!("CREATE {unique}INDEX {name} ON {schema}.{table} USING btree ({})", self.format_columns())
     }
 }
 
 pub(super) fn list_indexes(catalog: &Catalog) -> impl Iterator<Item = IndexEntry<'_>> {
-    catalog.list_items().filter_map(|item| {
+    let mut key_names = super::key_names::list_unique_key_names(catalog);
+    catalog.list_items().filter_map(move |item| {
         let oid = get_item_oid(item);
         match &item.kind {
             ItemKind::Index(index) => Some(IndexEntry {
                 oid,
-                name: &item.name.item,
+                name: Cow::Borrowed(&item.name.item),
                 on: catalog.get_item(index.on)?,
                 columns: &index.columns,
                 is_primary: false,
             }),
             ItemKind::Table(table) if table.hidden_key.is_none() => Some(IndexEntry {
                 oid: oid + 1,
-                name: &table.key_name,
+                name: key_names.remove(&item.id).map_or(Cow::Borrowed(&*table.key_name), Cow::Owned),
                 on: item,
                 columns: &table.key_columns,
                 is_primary: true,
@@ -227,8 +230,8 @@ pub(super) fn list_indexes(catalog: &Catalog) -> impl Iterator<Item = IndexEntry
 
 pub(super) fn list_constraints(catalog: &Catalog) -> Vec<ConstraintEntry<'_>> {
     let keys = list_indexes(catalog).filter(|index| index.is_primary).map(|index| ConstraintEntry {
-        oid: index.oid + 1,
-        name: index.name,
+        oid: get_item_oid(index.on) + KEY_CONSTRAINT_OID_OFFSET,
+        name: index.name.clone(),
         on: index.on,
         columns: index.columns.to_vec(),
         index_oid: Some(index.oid),
@@ -239,7 +242,7 @@ pub(super) fn list_constraints(catalog: &Catalog) -> Vec<ConstraintEntry<'_>> {
         .flat_map(|item| item.as_table().into_iter().flat_map(|table| &table.checks).map(move |check| (item, check)));
     let checks = checks.zip(FIRST_DERIVED_OID..).map(|((item, check), oid)| ConstraintEntry {
         oid,
-        name: &check.name,
+        name: Cow::Borrowed(&check.name),
         on: item,
         columns: check.predicate.expression.list_columns().into_iter().collect(),
         index_oid: None,
@@ -257,7 +260,7 @@ fn describe_item<'a>(catalog: &Catalog, item: &'a Item) -> Option<Class<'a>> {
     Some(Class {
         oid: get_item_oid(item),
         schema: &item.name.schema,
-        name: &item.name.item,
+        name: Cow::Borrowed(&item.name.item),
         owner: &item.owner,
         grants: Some(&item.grants),
         kind: match item.kind {
@@ -277,7 +280,7 @@ pub(super) fn list_classes(catalog: &Catalog) -> impl Iterator<Item = Class<'_>>
     let system = RELATIONS.iter().map(|relation| Class {
         oid: relation.oid,
         schema: relation.schema,
-        name: relation.name,
+        name: Cow::Borrowed(relation.name),
         owner: tidemark_catalog::DEFAULT_ROLE,
         grants: None,
         kind: "v",
@@ -289,7 +292,7 @@ pub(super) fn list_classes(catalog: &Catalog) -> impl Iterator<Item = Class<'_>>
     let indexes = list_indexes(catalog).map(|index| Class {
         oid: index.oid,
         schema: &index.on.name.schema,
-        name: index.name,
+        name: index.name.clone(),
         owner: &index.on.owner,
         grants: None,
         kind: "i",
@@ -315,7 +318,7 @@ fn build_classes(catalog: &Catalog, rows: &mut Rows<'_>) {
         };
         let access_list = class.grants.and_then(|grants| pack_access_list(class.owner, grants, RELATION_LETTERS));
         push_row!(rows, {
-            oid: class.oid, relname: class.name, relnamespace: find_schema_oid(catalog, class.schema),
+            oid: class.oid, relname: &*class.name, relnamespace: find_schema_oid(catalog, class.schema),
             relowner: find_role_oid(catalog, class.owner), relam: access_method, reltuples: Datum::Float(-1.0),
             relhasindex: class.has_index, relpersistence: "p", relkind: class.kind, relnatts: class.attributes.len(),
             relchecks: class.check_count, relispopulated: true, relreplident: "d", relacl: access_list.as_ref(),
@@ -363,7 +366,7 @@ fn build_constraints(catalog: &Catalog, rows: &mut Rows<'_>) {
         let (numbers, is_key) =
             (pack_attribute_numbers(constraint.on, &constraint.columns), constraint.index_oid.is_some());
         push_row!(rows, {
-            oid: constraint.oid, conname: constraint.name, connamespace: find_schema_oid(catalog, &constraint.on.name.schema),
+            oid: constraint.oid, conname: &*constraint.name, connamespace: find_schema_oid(catalog, &constraint.on.name.schema),
             contype: if is_key { "p" } else { "c" }, convalidated: true, conrelid: get_item_oid(constraint.on),
             conindid: constraint.index_oid.unwrap_or(0), confupdtype: " ", confdeltype: " ", confmatchtype: " ",
             conislocal: true, connoinherit: is_key, conkey: &numbers, conbin: constraint.definition.strip_prefix("CHECK "),

@@ -67,10 +67,7 @@ fn a_printed_query_has_the_plan_of_its_view() {
         let dumped = find_text(&session, "tidemark.definitions", "qualified_definition", "SELECT");
         session.context.search_path = vec!["public".to_owned()];
         let mut copies = vec![("shown", definition.replacen("public.original", "public.shown", 1))];
-        // A dump has no way to state which columns a table had, so it reads a subquery whose row has fewer fields.
-        if *query != WHOLE_ROW_QUERY || order.iter().all(|index| !CHANGES[*index].contains(" ADD ")) {
-            copies.push(("dumped", format!("CREATE VIEW dumped AS {dumped}")));
-        }
+        copies.push(("dumped", format!("CREATE VIEW dumped AS {dumped}")));
         for (name, statement) in copies {
             session.execute(&statement).unwrap_or_else(|error| panic!("{statement}: {error}"));
             assert_eq!(bind_view(&session, name), bind_view(&session, "original"), "{statement}");

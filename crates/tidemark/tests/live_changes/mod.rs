@@ -1,6 +1,8 @@
 //! Changes to views, tables, names and roles while they are in use.
 
+mod concurrent_tools;
 mod definitions;
+mod dumped_objects;
 mod primary_keys;
 mod renames;
 mod replacements;

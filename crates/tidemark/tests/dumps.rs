@@ -1,0 +1,137 @@
+//! The output of `pg_dump` loads into PostgreSQL and Tidemark, where every relation has the rows of the original.
+
+use std::process::Command;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tokio_postgres::{Client, NoTls};
+
+use crate::common::{TestCluster, query_rows};
+
+const SCHEMA_COUNT: u64 = 12;
+const STATEMENT_COUNT: usize = 45;
+/// Few names are reused often, so that renames exchange them and added columns collide.
+const RELATION_NAMES: [&str; 14] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m", "a_pkey"];
+const COLUMN_NAMES: [&str; 6] = ["id", "dock", "weight", "site", "\"Load\"", "size"];
+/// `$R` and `$S` are relations, `$k` is the first column of `$R`, `$x` another one, and `$y` a column of `$S`.
+const QUERIES: [&str; 14] = [
+    "SELECT * FROM $R WHERE $x > 1",
+    "TABLE $R",
+    "SELECT r.*, s.$y AS other FROM $R r JOIN $S s ON r.$x = s.$y",
+    "SELECT * FROM $R r NATURAL JOIN $S s",
+    "SELECT $k, to_jsonb(r)::text AS document FROM $R r",
+    "SELECT *, to_jsonb($R.*)::text AS document FROM $R",
+    "SELECT *, to_jsonb(r)::text AS document FROM $R r NATURAL JOIN $S s",
+    "SELECT $x, (SELECT count(*) FROM $S s WHERE s.$y <= $k AND to_jsonb(s) ? 'site')::int AS total FROM $R",
+    "SELECT r.$k, r.$x AS dependent, count(*)::int AS total FROM $R r, $S s GROUP BY r.$k",
+    "SELECT r.*, sum(s.$y)::int AS total FROM $R r LEFT JOIN $S s ON s.$y < r.$x GROUP BY 1",
+    "WITH rows AS (SELECT * FROM $R GROUP BY $k) SELECT * FROM rows UNION ALL TABLE $R",
+    "SELECT $x, count(*)::int AS total FROM $R GROUP BY $x",
+    "SELECT $x FROM $R WHERE EXISTS (SELECT * FROM $S s WHERE s.$y = $k)",
+    "SELECT $k, to_jsonb(r)::text AS document FROM $R r GROUP BY $k",
+];
+const DEFINITIONS: [&str; 12] = [
+    "CREATE VIEW $N AS $Q",
+    "CREATE VIEW $N AS $Q",
+    "CREATE MATERIALIZED VIEW $N AS $Q",
+    "CREATE MATERIALIZED VIEW $N AS $Q",
+    "CREATE TABLE $N (id int PRIMARY KEY, dock int); INSERT INTO $N VALUES (1, 2), (2, 2), (3, NULL)",
+    "ALTER TABLE $R ADD $c int DEFAULT 3",
+    "ALTER TABLE $R ADD $c int",
+    "ALTER TABLE $R RENAME $x TO $c",
+    "ALTER TABLE $R RENAME TO $N",
+    "ALTER TABLE $R DROP $x",
+    "CREATE INDEX ON $R ($x)",
+    "ALTER TABLE $R ADD PRIMARY KEY ($k)",
+];
+
+/// Lists the relations of the schemas that match `pattern`.
+async fn list_relations(client: &Client, pattern: &str, name: &str) -> Vec<String> {
+    let relations = "pg_class JOIN pg_namespace n ON n.oid = relnamespace";
+    let condition = format!("nspname LIKE '{pattern}' AND relkind IN ('r', 'v', 'm')");
+    query_rows(client, &format!("SELECT {name} FROM {relations} WHERE {condition} ORDER BY nspname, relname")).await
+}
+
+async fn list_columns(client: &Client, relation: &str, condition: &str) -> Vec<String> {
+    let condition = format!("attrelid = '{relation}'::regclass AND attnum > 0 AND {condition}");
+    query_rows(client, &format!("SELECT quote_ident(attname) FROM pg_attribute WHERE {condition} ORDER BY attnum"))
+        .await
+}
+
+/// Runs random DDL in a new schema, and returns the statements that have succeeded.
+async fn create_random_schema(client: &Client, seed: u64) -> Vec<String> {
+    let (mut random, schema) = (StdRng::seed_from_u64(seed), format!("seed_{seed}"));
+    let mut statements = vec![format!(
+        "CREATE SCHEMA {schema}; SET search_path = {schema};
+         CREATE TABLE a (id int PRIMARY KEY, weight int); INSERT INTO a VALUES (1, 2), (2, 3), (4, 3);
+         CREATE TABLE b (dock int, id int); INSERT INTO b VALUES (1, 1), (2, 4), (3, 4)"
+    )];
+    query_rows(client, &statements[0]).await;
+    for _ in 0..STATEMENT_COUNT {
+        let relations = list_relations(client, &schema, "relname").await;
+        let tables =
+            query_rows(client, &format!("SELECT tablename FROM pg_tables WHERE schemaname = '{schema}' ORDER BY 1"))
+                .await;
+        let [first, second] = [0.7, 0.5].map(|probability| {
+            if random.random_bool(probability) { &tables } else { &relations }.choose(&mut random).unwrap()
+        });
+        let first_columns = list_columns(client, first, "atttypid = 23").await;
+        let second_columns = list_columns(client, second, "atttypid = 23").await;
+        let statement = (DEFINITIONS.choose(&mut random).unwrap())
+            .replace("$Q", QUERIES.choose(&mut random).unwrap())
+            .replace("$N", RELATION_NAMES.choose(&mut random).unwrap())
+            .replace("$c", COLUMN_NAMES.choose(&mut random).unwrap())
+            .replace("$R", first)
+            .replace("$S", second)
+            .replace("$k", first_columns.first().map_or("id", String::as_str))
+            .replace("$x", first_columns.choose(&mut random).map_or("id", String::as_str))
+            .replace("$y", second_columns.choose(&mut random).map_or("id", String::as_str));
+        match client.simple_query(&statement).await {
+            Ok(_) => statements.push(statement),
+            Err(error) => assert_ne!(error.code().unwrap().code(), "XX000", "{statement}: {error:?}"),
+        }
+    }
+    statements
+}
+
+/// Returns the columns, the constraints and the sorted rows of `relation`.
+async fn describe_relation(client: &Client, relation: &str) -> Vec<String> {
+    let constraints = format!("SELECT conname FROM pg_constraint WHERE conrelid = '{relation}'::regclass ORDER BY 1");
+    let mut rows = query_rows(client, &format!("TABLE {relation}")).await;
+    rows.sort();
+    [list_columns(client, relation, "true").await, query_rows(client, &constraints).await, rows].concat()
+}
+
+fn run_program(program: &str, arguments: &[&str]) -> Result<(), String> {
+    let output = Command::new(program).args(arguments).output().unwrap();
+    output.status.success().then_some(()).ok_or(String::from_utf8_lossy(&output.stderr).into_owned())
+}
+
+/// `DUMP_TEST_FIRST_SEED` selects other schemas.
+#[tokio::test]
+#[ignore = "needs tests/clients/run"]
+async fn dumps_of_random_schemas_load_with_the_same_rows() {
+    let (source, target) = (TestCluster::start_small(), TestCluster::start_small());
+    let postgres = tidemark_conformance::ScratchPostgres::start().unwrap();
+    let client = source.connect(0).await;
+    let first_seed = std::env::var("DUMP_TEST_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
+    for seed in first_seed..first_seed + SCHEMA_COUNT {
+        let statements = create_random_schema(&client, seed).await;
+        assert!(statements.len() > STATEMENT_COUNT / 5, "seed {seed} has only {statements:?}");
+        let (schema, context) = (format!("seed_{seed}"), format!("seed {seed}:\n{};\n", statements.join(";\n")));
+        let path = source.get_directory().join("dump.sql").display().to_string();
+        run_program("pg_dump", &[&source.get_url(0), "-f", &path]).unwrap();
+        for url in [postgres.get_url(), target.get_url(0)] {
+            let load = run_program("psql", &[&url, "-Xqb", "-v", "ON_ERROR_STOP=1", "-f", &path]);
+            load.unwrap_or_else(|error| panic!("{context}{url}: {error}"));
+            let (loaded, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+            tokio::spawn(connection);
+            for relation in list_relations(&client, &schema, "nspname || '.' || relname").await {
+                let expected = describe_relation(&client, &relation).await;
+                assert_eq!(describe_relation(&loaded, &relation).await, expected, "{context}{url}: {relation}");
+            }
+        }
+        query_rows(&client, &format!("DROP SCHEMA {schema} CASCADE")).await;
+    }
+}
