@@ -99,7 +99,15 @@ pub struct NodeDescriptor {
 /// Each frontend owns a range of this many process identifiers.
 pub const PROCESS_ID_RANGE: i32 = 1_000_000;
 
+/// `tidemark backup` registers as a draining frontend whose name starts with this.
+pub const BACKUP_NAME_PREFIX: &str = "backup-";
+
 impl NodeDescriptor {
+    /// Returns whether the node is a running `tidemark backup`, which only takes holds.
+    pub fn is_backup(&self) -> bool {
+        self.role == Role::Frontend && self.is_draining && self.name.starts_with(BACKUP_NAME_PREFIX)
+    }
+
     /// Returns whether the node belongs to a deployment on one machine.
     pub fn has_loopback_address(&self) -> bool {
         self.address.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())

@@ -9,6 +9,9 @@ use tidemark_repr::{CollectionId, Column, Row, ScalarType, SqlError, SqlResult, 
 use crate::sources::build_undefined_error;
 use crate::*;
 
+/// The most servers on which the drop of a source looks for its slot, besides that of its connection.
+const MAX_FORMER_UPSTREAM_COUNT: usize = 4;
+
 /// The tables that a statement adds to a source.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TableRequest {
@@ -67,6 +70,8 @@ pub enum SourceOp {
     SetSlotOwnership { name: String, version: u64, is_owner: bool },
     /// Stores where the deployment runs. If it `is_copy`, it gives up all slots, and stops the sources that have one.
     RecordLocations { locations: Vec<String>, is_copy: bool },
+    /// Remembers the server of the connection `name` for its sources, before the connection names another one.
+    RecordFormerUpstream { name: String },
 }
 
 impl From<SourceOp> for CatalogOp {
@@ -206,6 +211,8 @@ impl Catalog {
         if let Some(connection) = source.upstream.get_connection().filter(|_| !source.is_restored) {
             let credentials = self.sources.resolve_connection(connection)?;
             Arc::make_mut(&mut self.sources).dropped_sources.insert(source.token, credentials);
+        } else {
+            Arc::make_mut(&mut self.sources).former_upstreams.remove(&source.token);
         }
         Ok(())
     }
@@ -310,7 +317,21 @@ impl Catalog {
                 sources.require_version(&name, version)?;
                 self.modify_source(&name)?.error = Some(error);
             }
-            SourceOp::RecordRelease { token } => drop(sources.dropped_sources.remove(&token)),
+            SourceOp::RecordRelease { token } => {
+                sources.dropped_sources.remove(&token);
+                sources.former_upstreams.remove(&token);
+            }
+            SourceOp::RecordFormerUpstream { name } => {
+                let credentials = sources.resolve_connection(&name)?;
+                for source in sources.sources.values().filter(|source| source.upstream.get_connection() == Some(&name))
+                {
+                    let upstreams = sources.former_upstreams.entry(source.token).or_default();
+                    upstreams.retain(|other| !other.connection.is_same_server(&credentials.connection));
+                    // The slot was created on the first one.
+                    upstreams.truncate(MAX_FORMER_UPSTREAM_COUNT - 1);
+                    upstreams.push(credentials.clone());
+                }
+            }
             SourceOp::Restart { name } => self.restart_source(&name)?.error = None,
             SourceOp::SetSlotOwnership { name, version, is_owner } => {
                 sources.require_version(&name, version)?;
@@ -320,6 +341,7 @@ impl Catalog {
                 sources.locations = locations;
                 if is_copy {
                     sources.dropped_sources.clear();
+                    sources.former_upstreams.clear();
                     let copied = sources.list_sources().filter(|source| source.upstream.get_connection().is_some());
                     for name in Vec::from_iter(copied.map(|source| source.name.clone())) {
                         self.restart_source(&name)?

@@ -68,6 +68,13 @@ pub struct PostgresConnection {
     pub certificate_authority: Option<String>,
 }
 
+impl PostgresConnection {
+    /// Returns whether `other` has the same host and port.
+    pub fn is_same_server(&self, other: &Self) -> bool {
+        (&self.host, self.port) == (&other.host, other.port)
+    }
+}
+
 /// A connection with the value of its secret.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Credentials {
@@ -175,6 +182,9 @@ pub struct SourceCatalog {
     /// Where the deployment that owns the slots runs. A copy of its directories shares none of these. Empty until the first connection.
     #[serde(default)]
     pub(crate) locations: Vec<String>,
+    /// By the token of a source, the servers that its connection has named before, which may still have its slot.
+    #[serde(default)]
+    pub(crate) former_upstreams: BTreeMap<u64, Vec<Credentials>>,
 }
 
 pub(crate) fn build_undefined_error(kind: &str, name: &str) -> SqlError {
@@ -200,6 +210,11 @@ impl SourceCatalog {
     /// Lists the tokens whose replication slots must be dropped, with the way to their upstreams.
     pub fn list_dropped_sources(&self) -> impl Iterator<Item = (u64, &Credentials)> {
         self.dropped_sources.iter().map(|(token, credentials)| (*token, credentials))
+    }
+
+    /// Returns the ways to the servers that the connection of the source with `token` has named before.
+    pub fn get_former_upstreams(&self, token: u64) -> &[Credentials] {
+        self.former_upstreams.get(&token).map_or(&[], Vec::as_slice)
     }
 
     /// Returns the locations of the last [`SourceOp::RecordLocations`](crate::SourceOp::RecordLocations).
@@ -233,13 +248,15 @@ impl SourceCatalog {
 
     /// Returns the result of a restore of `backup` that adds `id_offset` to all identifiers. It leaves the upstreams alone.
     pub(crate) fn adopt_backup(&self, backup: &Self, id_offset: u32) -> Self {
-        let mut copy =
-            Self { dropped_sources: self.dropped_sources.clone(), locations: self.locations.clone(), ..backup.clone() };
+        let mut copy = Self {
+            dropped_sources: self.dropped_sources.clone(),
+            locations: self.locations.clone(),
+            former_upstreams: self.former_upstreams.clone(),
+            ..backup.clone()
+        };
         for source in copy.sources.values_mut().map(Arc::make_mut) {
             source.progress_table.0 += id_offset;
-            for table in &mut source.tables {
-                (table.id.0, table.loaded_at) = (table.id.0 + id_offset, table.loaded_at.and(Some(0)));
-            }
+            source.tables.iter_mut().for_each(|table| table.id.0 += id_offset);
             source.stop_as_copy("restored from a backup");
         }
         copy

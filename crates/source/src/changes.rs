@@ -8,6 +8,12 @@ use tidemark_protocol::write::{
 };
 use tidemark_repr::{CollectionId, Datum, Diff, PartitionId, Row, RowBatch, RowBatchBuilder, RowRef, SqlResult};
 
+/// Runs up to this size are spilled together.
+const MAX_GROUPED_RUN_BYTES: usize = 64 << 10;
+const MAX_GROUP_LENGTH: usize = 4096;
+/// The header of a run with its allocations.
+const RUN_OVERHEAD_BYTES: usize = 2 * size_of::<Run>();
+
 /// Consecutive changes to one table that keep the same columns.
 struct Run {
     header: PartitionWrites,
@@ -51,7 +57,7 @@ impl Changes {
                 kept_columns: kept_columns.to_vec(),
             };
             runs.push(Run { header, changes: RowBatchBuilder::new(), is_clear });
-            byte_count += size_of::<Run>();
+            byte_count += RUN_OVERHEAD_BYTES;
         }
         runs.last_mut().expect("a run is open").changes.push(row, kind);
         self.buffered_bytes += byte_count;
@@ -83,8 +89,18 @@ impl Changes {
     }
 
     fn spill_runs(&mut self) -> SqlResult<()> {
-        for run in std::mem::take(&mut self.runs).into_values().flatten() {
-            self.spilled.push(self.file.append_writes(run.into_writes())?);
+        for runs in std::mem::take(&mut self.runs).into_values() {
+            // Rows that alternate in their kept columns have one run each, whose headers must not stay in memory.
+            let mut writes = runs.into_iter().map(Run::into_writes).peekable();
+            while let Some(first) = writes.next() {
+                let is_small = |writes: &PartitionWrites| writes.changes.get_byte_size() <= MAX_GROUPED_RUN_BYTES;
+                if !is_small(&first) {
+                    self.spilled.push(self.file.append_writes(first)?);
+                    continue;
+                }
+                let others = std::iter::from_fn(|| writes.next_if(is_small)).take(MAX_GROUP_LENGTH - 1);
+                self.spilled.push(self.file.append_group(&Vec::from_iter([first].into_iter().chain(others)))?);
+            }
         }
         self.buffered_bytes = 0;
         Ok(())
@@ -106,4 +122,35 @@ pub fn compute_hidden_key<'a>(values: impl Iterator<Item = Option<&'a [u8]>>) ->
         context.update(value.unwrap_or_default());
     }
     Datum::Uuid(*context.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_catalog::{Catalog, DEFAULT_SCHEMA, QualifiedName, build_source_table};
+    use tidemark_protocol::write::{UPSERT, enable_spills};
+    use tidemark_repr::{Column, ScalarType};
+
+    use super::*;
+
+    #[test]
+    fn rows_that_alternate_in_their_kept_columns_are_spilled_with_few_headers() {
+        const ROW_COUNT: i64 = 100_000;
+        enable_spills(std::env::temp_dir(), 1 << 20);
+        let (name, mut catalog) =
+            (QualifiedName { schema: DEFAULT_SCHEMA.into(), item: "notes".into() }, Catalog::default());
+        let columns = vec![Column::new("id", ScalarType::Int8), Column::new("body", ScalarType::Text)];
+        catalog.apply(&build_source_table(&name, "postgres", columns, vec![0]).unwrap(), 0).unwrap();
+        let (table, mut changes) = (catalog.find_item(DEFAULT_SCHEMA, "notes").unwrap(), Changes::default());
+        let expected = Vec::from_iter(
+            (0..ROW_COUNT).map(|id| (Row::pack([Datum::Int(id), Datum::Null]), vec![1; id as usize % 2])),
+        );
+        expected.iter().for_each(|(row, kept_columns)| changes.push_change(table, row, UPSERT, kept_columns).unwrap());
+        let CommitRequest { spilled_writes, writes, .. } = changes.into_request();
+        assert!((1..100).contains(&spilled_writes.len()), "{} headers", spilled_writes.len());
+        let mut actual = Vec::new();
+        for writes in spilled_writes.iter().flat_map(|spilled| spilled.read_group().unwrap()).chain(writes) {
+            actual.extend(writes.changes.iter().map(|(row, _)| (row.to_row(), writes.kept_columns.clone())));
+        }
+        assert!(actual == expected);
+    }
 }

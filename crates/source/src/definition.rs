@@ -41,6 +41,11 @@ pub async fn expand_operations(operations: &[CatalogOp], catalog: &Catalog) -> S
                 expanded.push(build_source_table(progress_table, owner, Progress::list_columns(), vec![0])?);
             }
             SourceOp::Refresh { token, .. } => *token = rand::random(),
+            SourceOp::SetConnection { name, connection, is_new: false }
+                if !catalog.get_sources().resolve_connection(name)?.connection.is_same_server(connection) =>
+            {
+                expanded.push(SourceOp::RecordFormerUpstream { name: name.clone() }.into());
+            }
             SourceOp::Resume { name } => {
                 let (source, name) = (catalog.get_sources().require_source(name)?, name.clone());
                 if source.is_restored && source.state.is_none() {

@@ -115,7 +115,8 @@ fn select_owner(metadata: &Metadata, token: u64) -> Option<NodeId> {
         let digest = ring::digest::digest(&ring::digest::SHA256, format!("{token} {name}").as_bytes());
         digest.as_ref().first_chunk::<8>().copied()
     };
-    let frontends = metadata.list_nodes(Role::Frontend).filter(|node| node.status == NodeStatus::Up);
+    let frontends =
+        metadata.list_nodes(Role::Frontend).filter(|node| node.status == NodeStatus::Up && !node.is_backup());
     frontends.max_by_key(|node| (!node.is_draining, compute_weight(&node.name))).map(|node| node.id)
 }
 
@@ -210,21 +211,34 @@ async fn produce_batches(epoch: &Epoch<'_>) -> SourceResult<Infallible> {
     }
 }
 
-/// Drops the slots with `token`. The credentials that were `stored` at the drop may be outdated, so this first tries each current
-/// connection that can be their successor.
+/// Drops the slots with `token` on the server of `stored`, or else on one that its connection has named before.
 async fn drop_released_slots(catalog: &Catalog, token: u64, stored: &Credentials) -> SqlResult<()> {
-    let (sources, old) = (catalog.get_sources(), &stored.connection);
-    for (name, new) in Vec::from_iter(sources.list_connections()) {
-        let (current, is_same_server) =
-            (sources.resolve_connection(name)?, (&new.host, new.port) == (&old.host, old.port));
-        if current != *stored
-            && (is_same_server || new.database == old.database)
-            && postgres::drop_all_slots(&current, token).await.is_ok_and(|slot_count| is_same_server || slot_count > 0)
-        {
-            return Ok(());
+    let mut result = Ok(());
+    for credentials in Vec::from_iter([stored].into_iter().chain(catalog.get_sources().get_former_upstreams(token))) {
+        match drop_slots_on_server(catalog, token, credentials).await {
+            Ok(0) => {}
+            Ok(_) => return Ok(()),
+            Err(error) => result = Err(error),
         }
     }
-    postgres::drop_all_slots(stored, token).await.map(drop)
+    result
+}
+
+/// Drops the slots with `token`, and returns their number. The `stored` credentials may be outdated, so this first tries each current
+/// connection that can be their successor.
+async fn drop_slots_on_server(catalog: &Catalog, token: u64, stored: &Credentials) -> SqlResult<usize> {
+    let (sources, old) = (catalog.get_sources(), &stored.connection);
+    for (name, new) in Vec::from_iter(sources.list_connections()) {
+        let current = sources.resolve_connection(name)?;
+        if current != *stored
+            && (new.is_same_server(old) || new.database == old.database)
+            && let Ok(slot_count) = postgres::drop_all_slots(&current, token).await
+            && (new.is_same_server(old) || slot_count > 0)
+        {
+            return Ok(slot_count);
+        }
+    }
+    postgres::drop_all_slots(stored, token).await
 }
 
 /// Drops the slots of the dropped source with `token`, however long its upstream is unreachable.
@@ -240,5 +254,25 @@ async fn release_upstream(clients: &Clients, token: u64, credentials: &Credentia
         let Err(error) = result else { return };
         tracing::warn!(%error, "cannot drop the replication slot of a dropped source");
         sleep(backoff.record_failure()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_catalog::metadata::{BACKUP_NAME_PREFIX, NodeDescriptor};
+
+    use super::*;
+
+    #[test]
+    fn a_backup_gets_no_source_while_all_frontends_drain() {
+        let build_node = |(id, name): (u32, String)| {
+            let fields = serde_json::json!({
+                "id": id, "name": name, "role": "Frontend", "address": "", "incarnation": 1, "status": "Up", "is_draining": true
+            });
+            (NodeId(id), Arc::new(serde_json::from_value::<NodeDescriptor>(fields).unwrap()))
+        };
+        let nodes = [(100, "frontend-0".into()), (101, format!("{BACKUP_NAME_PREFIX}1"))].map(build_node);
+        let metadata = Metadata { nodes: Arc::new(nodes.into()), ..Metadata::default() };
+        (0..20).for_each(|token| assert_eq!(select_owner(&metadata, token), Some(NodeId(100))));
     }
 }

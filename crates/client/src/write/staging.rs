@@ -109,12 +109,14 @@ fn read_chunks(content: &CommitRequest, position: &mut usize) -> SqlResult<Optio
         let key_chunks = content.reads.iter().flat_map(|reads| split_keys(reads.partition, &reads.keys));
         return Ok(Some(key_chunks.chain(split_writes(&content.writes)).collect()));
     }
-    let (mut writes, mut byte_count) = (Vec::new(), 0);
-    while let Some(spilled) = remaining.get(writes.len()).filter(|_| byte_count < get_chunk_bytes()) {
+    let (mut writes, mut byte_count, mut remaining) = (Vec::new(), 0, remaining.iter());
+    while let Some(spilled) =
+        remaining.next().filter(|_| byte_count < get_chunk_bytes() && writes.len() < MAX_CHUNK_KEY_COUNT)
+    {
         byte_count += spilled.get_byte_size();
-        writes.push(spilled.read_writes()?);
+        writes.extend(spilled.read_group()?);
+        *position += 1;
     }
-    *position += writes.len();
     Ok(Some(split_writes(&writes)))
 }
 

@@ -72,7 +72,15 @@ impl SpillFile {
     /// Appends the changes of `writes`.
     pub fn append_writes(&mut self, mut writes: PartitionWrites) -> SqlResult<SpilledWrites> {
         let (change_count, bytes) = std::mem::take(&mut writes.changes).into_parts();
-        Ok(SpilledWrites { header: writes, change_count, extent: self.append_bytes(&bytes)? })
+        Ok(SpilledWrites { header: writes, change_count, is_group: false, extent: self.append_bytes(&bytes)? })
+    }
+
+    /// Appends `group`, which has at least one element and concerns one partition. Only one header stays in memory.
+    pub fn append_group(&mut self, group: &[PartitionWrites]) -> SqlResult<SpilledWrites> {
+        let bytes = postcard::to_stdvec(group).map_err(|error| convert_error(io::Error::other(error)))?;
+        let header = PartitionWrites { changes: RowBatch::default(), ..group[0].clone() };
+        let change_count = group.iter().map(|writes| writes.changes.len()).sum();
+        Ok(SpilledWrites { header, change_count, is_group: true, extent: self.append_bytes(&bytes)? })
     }
 
     /// Appends `keys` of `partition`.
@@ -98,6 +106,8 @@ pub struct SpilledWrites {
     pub header: PartitionWrites,
     /// The number of changes.
     pub change_count: usize,
+    /// Whether it comes from [`SpillFile::append_group`], and so has further headers in the file.
+    is_group: bool,
     extent: Extent,
 }
 
@@ -107,8 +117,17 @@ impl SpilledWrites {
         self.extent.length
     }
 
-    /// Reads the writes.
+    /// Reads the elements of a group, or else the writes as one element.
+    pub fn read_group(&self) -> SqlResult<Vec<PartitionWrites>> {
+        if !self.is_group {
+            return Ok(vec![self.read_writes()?]);
+        }
+        postcard::from_bytes(&self.extent.read_bytes()?).map_err(|error| convert_error(io::Error::other(error)))
+    }
+
+    /// Reads the writes, which must not be a group.
     pub fn read_writes(&self) -> SqlResult<PartitionWrites> {
+        assert!(!self.is_group, "a group has several headers");
         let changes = RowBatch::from_parts((self.change_count, self.extent.read_bytes()?.into()));
         Ok(PartitionWrites { changes, ..self.header.clone() })
     }

@@ -85,11 +85,11 @@ WITH RECURSIVE publication AS (
         WHEN oid = 'money'::regtype THEN current_setting('lc_monetary')
         WHEN oid < 16384 AND typname ~ '^(reg|aclitem)' THEN
             (SELECT coalesce(sum(hashtext(name)), 0) FROM object_names WHERE starts_with(typname::text, type_name))::text
-    END AS version
+    END AS version, oid < 16384 AND typname ~ '^(reg|aclitem)' AS is_object_name
     FROM pg_type WHERE oid IN (SELECT part FROM type_parts)
 ), type_versions AS MATERIALIZED (
     SELECT root, md5(string_agg(version, ',' ORDER BY part)) AS version,
-        bool_or(part IN ('regproc'::regtype, 'regoper'::regtype)) AS has_overloaded_names
+        bool_or(is_object_name) AS has_object_names, bool_or(part IN ('regproc'::regtype, 'regoper'::regtype)) AS has_overloaded_names
     FROM type_parts JOIN part_versions USING (part)
     WHERE version IS NOT NULL
     GROUP BY root
@@ -129,6 +129,7 @@ SELECT json_build_object(
                     ),
                     'version', pg_attribute.xmin::text::int8,
                     'type_version', type_versions.version,
+                    'object_name_type', CASE WHEN has_object_names THEN format_type(atttypid, NULL) END,
                     'has_overloaded_names', coalesce(has_overloaded_names, false),
                     'missing_value', CASE WHEN atthasmissing THEN array_to_string(attmissingval, '') END
                 )

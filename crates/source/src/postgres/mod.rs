@@ -7,6 +7,7 @@ mod certificates;
 mod client;
 mod markers;
 mod messages;
+mod object_names;
 mod receiver;
 mod replay;
 mod rows;

@@ -8,6 +8,7 @@ use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Arena, Datum, Diff, RowPacker, TimeZone, decode_utf8, parse_text};
 
 use super::messages::{OldRow, Relation, Value};
+use super::object_names::ObjectNames;
 use super::receiver::MAX_UNRESERVED_BYTES;
 use super::schema::{TableDescription, find_scalar_type};
 use crate::changes::{Changes, compute_hidden_key};
@@ -26,6 +27,8 @@ pub struct RowConverter {
     has_key: bool,
     /// A new key with such a character may have the text of another key.
     is_ambiguous: Option<fn(char) -> bool>,
+    /// The index and the type of each value that contains names of objects.
+    name_columns: Vec<(usize, String)>,
     packer: RowPacker,
     arena: Arena,
 }
@@ -45,6 +48,7 @@ impl RowConverter {
             value_count: names.len(),
             has_key: hidden_key.is_none(),
             is_ambiguous: None,
+            name_columns: Vec::new(),
             packer: RowPacker::new(),
             arena: Arena::new(),
         })
@@ -57,7 +61,14 @@ impl RowConverter {
         if !description.columns.get(..names.len())?.iter().map(|column| &column.name).eq(&names) {
             return None;
         }
-        let converter = Self { is_ambiguous: description.find_key_ambiguity_test(), ..Self::new(item, &names)? };
+        let name_columns = description
+            .columns
+            .iter()
+            .enumerate()
+            .filter_map(|(index, column)| Some((index, column.object_name_type.clone()?)))
+            .collect();
+        let converter =
+            Self { is_ambiguous: description.find_key_ambiguity_test(), name_columns, ..Self::new(item, &names)? };
         let sends_keys = !relation.has_full_identity && relation.columns.iter().any(|column| column.is_identity);
         for (index, value_index) in converter.value_indexes.iter().enumerate() {
             let Some(column) = value_index.map(|value_index| &relation.columns[value_index]) else { continue };
@@ -108,6 +119,11 @@ impl RowConverter {
         row_values.map_or(Ok(()), |values| {
             (0..self.value_indexes.len()).try_for_each(|index| self.pack_column(index, values))
         })
+    }
+
+    /// Adds the names of objects among the `values` of a new row to `names`. Returns false if those are too many.
+    pub fn record_object_names(&self, values: &[Value<'_>], names: &mut ObjectNames) -> bool {
+        names.record_row(self.item.id, &self.name_columns, values)
     }
 
     /// Appends the insert of a row with all its `values`.

@@ -75,6 +75,9 @@ pub struct ColumnDescription {
     /// Covers what decides the text of its values: enum labels, attributes of composite types, names of objects and the currency.
     #[serde(default)]
     type_version: Option<String>,
+    /// The name of its type in SQL, if the values contain names of objects.
+    #[serde(default)]
+    pub object_name_type: Option<String>,
     /// Whether different values can have one text, as two functions of one name have as a `regproc`.
     #[serde(default)]
     has_overloaded_names: bool,
@@ -90,6 +93,21 @@ pub fn find_scalar_type((oid, modifier): UpstreamType) -> Option<ScalarType> {
         ScalarType::Numeric(Some((precision, scale))) if u16::from(scale) > precision => base,
         modified => Some(modified).filter(|modified| modified.get_modifier() == modifier).unwrap_or(base),
     })
+}
+
+/// Returns whether a column of the type `wide` can follow one of `narrow`. The rows of earlier times must keep their encoding, but not
+/// their text, because a rewrite upstream brings a snapshot.
+fn is_wider_type(narrow: ScalarType, wide: ScalarType) -> bool {
+    use ScalarType::{Array, Char, Interval, QualifiedInterval, Text, Varchar};
+    match (narrow, wide) {
+        (Char(_), Char(None) | Varchar(None) | Text) | (QualifiedInterval(_), Interval) => true,
+        (Char(Some(length)), Char(Some(new_length)) | Varchar(Some(new_length))) => length <= new_length,
+        (Array(_), Array(_)) => narrow
+            .get_element_type()
+            .zip(wide.get_element_type())
+            .is_some_and(|(narrow, wide)| is_wider_type(narrow, wide)),
+        _ => tidemark_sql::is_widening(narrow, wide),
+    }
 }
 
 /// Returns a test for the characters that have several codes in `encoding`, or `None` if its conversion to UTF-8 is injective.
@@ -256,9 +274,14 @@ impl TableDescription {
                 {
                     ScalarType::Numeric(None)
                 }
+                (old @ (ScalarType::Interval | ScalarType::QualifiedInterval(_)), ScalarType::QualifiedInterval(_))
+                    if old != new_type =>
+                {
+                    ScalarType::Interval
+                }
                 _ => new_type,
             };
-            if !tidemark_sql::is_widening(*old_type, new_type) {
+            if !is_wider_type(*old_type, new_type) {
                 return Err(report(format!("column \"{name}\" has changed from {old_type} to {new_type}")));
             }
             table.columns[index].scalar_type = new_type;

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use super::client::{Client, Sender};
 use super::messages::{Lsn, Relation, StreamMessage, Transaction, encode_feedback, parse_message};
+use super::object_names::ObjectNames;
 use super::receiver::Receiver;
 use super::replay::Replay;
 use super::rows::RowConverter;
@@ -86,6 +87,7 @@ pub struct StreamReader<'a, 'b> {
     checked: Option<Visibility>,
     /// The later transactions with a `Relation` message.
     unchecked_ids: Vec<u32>,
+    object_names: ObjectNames,
     /// The definitions in `tables` are known to hold only from here on, so nothing is queued earlier.
     adopted_position: Lsn,
 }
@@ -121,6 +123,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             next_schema_check_at: Instant::now(),
             checked: None,
             unchecked_ids: Vec::new(),
+            object_names: ObjectNames::default(),
             adopted_position: Lsn::default(),
         }
     }
@@ -171,7 +174,8 @@ impl<'a, 'b> StreamReader<'a, 'b> {
                     return Ok(step);
                 }
                 if let Some(Some(converter)) = self.converters.get_mut(&oid)
-                    && !converter.convert_change(is_insert, old_row, new_row, &mut self.changes)?
+                    && !(converter.record_object_names(new_row.as_deref().unwrap_or_default(), &mut self.object_names)
+                        && converter.convert_change(is_insert, old_row, new_row, &mut self.changes)?)
                 {
                     return Ok(self.request_snapshot(oid));
                 }
@@ -269,6 +273,9 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         if !stale_tables.is_empty() {
             return Ok(ControlFlow::Break(stale_tables));
         }
+        if let Some(table) = self.object_names.find_stale_table(self.client).await? {
+            return Ok(ControlFlow::Break([table].into()));
+        }
         let operation_count = self.tables.count_pending_operations();
         self.tables.adopt_definitions(&publication, |_| true)?;
         if self.tables.count_pending_operations() > operation_count {
@@ -289,7 +296,9 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         {
             return Ok(ControlFlow::Continue(()));
         }
-        if (Instant::now() >= self.next_schema_check_at || !self.unchecked_ids.is_empty())
+        if (Instant::now() >= self.next_schema_check_at
+            || !self.unchecked_ids.is_empty()
+            || self.object_names.has_unchecked_values())
             && let step @ ControlFlow::Break(_) = Box::pin(self.check_schema()).await?
         {
             return Ok(step);

@@ -57,8 +57,11 @@ pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
     let directory = &std::path::absolute(&options.directory)?;
     let _lock = files::lock_directory(directory)?;
     ensure!(tidemark_runtime::fs::list_directory(directory)?.is_empty(), "{} is not empty", directory.display());
-    let node =
-        options.target.for_row_transfer().register_tool(&format!("backup-{:08x}", rand::random::<u32>())).await?;
+    let node = options
+        .target
+        .for_row_transfer()
+        .register_tool(&format!("{}{:08x}", tidemark_catalog::metadata::BACKUP_NAME_PREFIX, rand::random::<u32>()))
+        .await?;
     let reads = ReadCoordinator::start(&node.network, &node.control);
     let mut attempt = 1;
     let manifest = loop {

@@ -154,3 +154,17 @@ async fn a_slot_that_was_abandoned_with_outdated_credentials_is_dropped() {
     query_rows(&fixture.client, &format!("ALTER CONNECTION tms TO POSTGRES ({options})")).await;
     wait_until_rows(&session, &format!("SELECT slot_name = '{slot}' FROM pg_replication_slots"), &["f"]).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_slot_is_dropped_on_the_server_that_its_connection_has_left() {
+    let (fixture, successor) = (Fixture::start(&[DOCKS, PUBLISH_ALL]).await, Upstream::start(""));
+    successor.query_rows(&format!("{DOCKS}; {PUBLISH_ALL}")).await;
+    let options =
+        format!("HOST '127.0.0.1', PORT {}, USER 'postgres', DATABASE 'postgres', SSL MODE 'disable'", successor.port);
+    query_rows(&fixture.client, &format!("ALTER CONNECTION tms TO POSTGRES ({options})")).await;
+    fixture.wait_for_error("stopped", &["REFRESH"]).await;
+    query_rows(&fixture.client, "ALTER SOURCE tms REFRESH; COMMIT; TABLE docks").await;
+    wait_until_rows(&fixture.upstream.connect().await, LIST_SLOTS, &[]).await;
+    assert_eq!(successor.query_rows(LIST_SLOTS).await.len(), 1);
+}

@@ -116,3 +116,17 @@ async fn a_subscription_needs_the_first_snapshots_of_the_definitions_at_its_star
     assert_eq!(query_rows(&client, &subscribe_to("above_first")).await.len(), 2);
     assert_eq!(query_error(&client, &subscribe_to("above_second")).await.0, "72000");
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_restored_table_is_not_readable_before_its_first_snapshot() {
+    let ((fixture, writer), restored) = (start_with_blocked_snapshot().await, TestCluster::start_small());
+    let client = fixture.cluster.connect(0).await;
+    query_rows(&client, "ALTER TABLE docks SET (RETAIN HISTORY FOR '1h')").await;
+    let timestamp = crate::common::query_integer(&client, "SELECT mz_now()").await;
+    query_rows(&writer, "COMMIT").await;
+    fixture.check_change("", "TABLE docks").await;
+    crate::common::restore_backup(&fixture.cluster, &restored);
+    let (read, restored_client) = (format!("SELECT count(*) FROM docks AS OF {timestamp}"), restored.connect(0).await);
+    assert_eq!(query_error(&restored_client, &read).await, query_error(&client, &read).await);
+}

@@ -70,10 +70,11 @@ async fn values_have_the_current_labels_of_their_enums() {
 #[ignore = "needs PostgreSQL"]
 async fn a_later_change_of_a_column_does_not_hide_its_rewrite_after_a_truncate() {
     let fixture = Fixture::start(&[DOCKS, "CREATE PUBLICATION feed FOR TABLE docks"]).await;
-    let reload = "TRUNCATE docks; INSERT INTO docks VALUES (3, 30)";
-    let rewrite = format!("{reload}; ALTER TABLE docks ALTER load TYPE int USING load * 100");
-    fixture.commit_during_outage(&[&rewrite, "ALTER TABLE docks ALTER load SET DEFAULT 1"]).await;
+    // After each read, the next periodic check is a second away.
     fixture.check_change("", "TABLE docks").await;
+    let change = "BEGIN; TRUNCATE docks; INSERT INTO docks VALUES (3, 30); ALTER TABLE docks ALTER load TYPE int USING load * 100; COMMIT;
+        ALTER TABLE docks ALTER load SET DEFAULT 1";
+    fixture.check_change(change, "TABLE docks").await;
 }
 
 #[tokio::test]
@@ -177,4 +178,77 @@ async fn a_view_that_cannot_follow_a_wider_column_stops_the_source_with_its_reme
     fixture.wait_for_error("stopped", &["view", "RESUME"]).await;
     query_rows(&fixture.client, "DROP VIEW arrivals; ALTER SOURCE tms RESUME").await;
     fixture.check_change("UPDATE docks SET load = 5000000000", "TABLE docks").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_foreign_partition_is_refused() {
+    let partition = format!(
+        "CREATE TABLE scans (id int) PARTITION BY RANGE (id); CREATE FOREIGN DATA WRAPPER archive;
+        CREATE SERVER archive FOREIGN DATA WRAPPER archive; CREATE FOREIGN TABLE high PARTITION OF scans {HIGH_RANGE} SERVER archive"
+    );
+    let fixture =
+        Fixture::connect_systems(TestCluster::start_small(), Upstream::start(""), &[&partition, PUBLISH_ROOTS]).await;
+    assert!(query_error(&fixture.client, CREATE_SOURCE).await.1.contains("\"high\", an unlogged or foreign part"));
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn types_inside_ranges_domains_and_arrays_are_followed() {
+    let table = "CREATE TYPE size AS (width int); CREATE TYPE sizes AS RANGE (subtype = size); CREATE DOMAIN link AS regclass;
+        CREATE TABLE old (); CREATE TABLE parcels (sizes sizes, links link[]); ALTER TABLE parcels REPLICA IDENTITY FULL;
+        INSERT INTO parcels VALUES (sizes(ROW(1), ROW(2)), '{old}'); CREATE PUBLICATION feed FOR TABLE parcels";
+    let fixture = Fixture::start(&[table]).await;
+    for change in ["ALTER TYPE size ADD ATTRIBUTE height int", "ALTER TABLE old RENAME TO moved", "DELETE FROM parcels"]
+    {
+        fixture.check_change(change, "SELECT sizes, replace(links::text, 'public.', '') FROM parcels").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_recent_read_sees_silent_ddl_beside_another_writer() {
+    let fixture = Fixture::start(&[DOCKS, "CREATE TABLE ticks (id int)", PUBLISH_ALL]).await;
+    let writer = fixture.upstream.connect().await;
+    let write_forever = writer.simple_query("DO 'BEGIN LOOP INSERT INTO ticks VALUES (1); COMMIT; PERFORM pg_sleep(0.001) WHERE random() < 0.25; END LOOP; END'");
+    let check_rewrites = async {
+        for _ in 0..25 {
+            fixture.check_change("ALTER TABLE docks ALTER load TYPE int USING load + 1", "TABLE docks").await;
+        }
+    };
+    tokio::select! {
+        result = write_forever => panic!("{result:?}"),
+        () = check_rewrites => {}
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn wider_characters_arrays_and_intervals_are_followed() {
+    let table = "CREATE TABLE loads (id int PRIMARY KEY, code char(3), zones int[], span interval(3)); INSERT INTO loads VALUES (1, 'a', '{1}', '1.5 s')";
+    let view = "VIEW summary AS SELECT id, code = 'a' AS is_first, octet_length(code) AS length, zones[1] AS zone, span * 2 AS span FROM loads";
+    let fixture = Fixture::start(&[table, &format!("CREATE {view}"), PUBLISH_ALL]).await;
+    query_rows(&fixture.client, &format!("CREATE MATERIALIZED {view}; CREATE INDEX ON loads (code)")).await;
+    for change in [
+        "ALTER TABLE loads ALTER code TYPE char(5); INSERT INTO loads VALUES (2, 'abcde')",
+        "ALTER TABLE loads ALTER code TYPE text; INSERT INTO loads VALUES (3, 'a ')",
+        "ALTER TABLE loads ALTER zones TYPE bigint[]; UPDATE loads SET zones = '{5000000000}' WHERE id = 2",
+        "ALTER TABLE loads ALTER span TYPE interval(5); UPDATE loads SET span = '0.12345 s' WHERE id = 3",
+    ] {
+        fixture.check_change(&format!("DROP VIEW summary; {change}; CREATE {view}"), "TABLE loads").await;
+        fixture.check_change("", "TABLE summary; SELECT id FROM loads WHERE code = 'a'").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_value_does_not_keep_the_name_of_a_short_lived_object() {
+    let table = "CREATE TABLE audit (relations regclass[], callee regproc); ALTER TABLE audit REPLICA IDENTITY FULL";
+    let fixture = Fixture::start(&[table, "CREATE PUBLICATION feed FOR TABLE audit"]).await;
+    fixture.check_change("INSERT INTO audit VALUES ('{pg_class}', 'abs(int4)'::regprocedure)", "TABLE audit").await;
+    assert_eq!(fixture.count_table_snapshots().await, 1.0);
+    fixture
+        .check_change("CREATE TABLE stage (); INSERT INTO audit VALUES ('{stage}'); DROP TABLE stage", "TABLE audit")
+        .await;
+    fixture.check_change("DELETE FROM audit", "TABLE audit").await;
 }

@@ -158,3 +158,25 @@ async fn a_value_without_an_equivalent_stops_the_source_before_its_transaction()
     query_rows(&fixture.client, "ALTER SOURCE tms REFRESH").await;
     fixture.check_change("", "TABLE grids").await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_spilled_transaction_over_rows_with_and_without_toast_values_is_applied() {
+    let flags = [
+        "--coordinators=1",
+        "--frontends=1",
+        "--ingest-workers=1",
+        "--clusters=1",
+        "--set=frontend.write-buffer-bytes=200000",
+    ];
+    let table = format!(
+        "CREATE TABLE notes (id int PRIMARY KEY, version int, body text);
+        INSERT INTO notes SELECT id, 0, CASE WHEN id % 2 = 0 THEN {LARGE_TEXT} END FROM generate_series(1, 500) AS id"
+    );
+    let fixture =
+        Fixture::connect_systems(TestCluster::start(&flags), Upstream::start(""), &[&table, PUBLISH_ALL]).await;
+    fixture.create_source().await;
+    fixture
+        .check_change(&"UPDATE notes SET version = version + id;".repeat(8), "SELECT id, version, md5(body) FROM notes")
+        .await;
+}
