@@ -11,4 +11,4 @@ leads to such a table ends with 72000.
 
 **Cost.** A replacement takes as long as the snapshot. Backups of 86331099 have the times, but a deployment that 86331099 restored has lost them.
 
-**Test.** `nothing_reads_a_table_before_its_first_snapshot` in `crates/tidemark/tests/sources/read_waits.rs`. The swap and the restore have no test.
+**Test.** `nothing_reads_a_table_before_its_first_snapshot` in `crates/tidemark/tests/sources/read_waits.rs`. `a_restored_table_is_not_readable_before_its_first_snapshot` covers the restore. The swap has no test.

@@ -1,0 +1,18 @@
+# C631: a source refuses the certificates of PostgreSQL's manual
+
+**Found by** a test of the assumptions about PostgreSQL and TLS.
+
+**How it showed.** Version 1, a self-signed authority as the server's certificate, a host only in the common name, and P-521 keys all failed; the
+first and the last even with `require`.
+
+**Cause.** `rustls` applies the Web PKI profile, also to find the key of a handshake.
+
+**Fix.** The verifier of X612, with libpq's rules for names. The crate `p521` verifies the signatures that `ring` lacks, and P-384 is offered for the
+key exchange.
+
+**Cost.** The dependencies `p521` and `x509-cert`.
+
+**Test.** `the_modes_accept_the_certificates_that_libpq_accepts` in `crates/tidemark/tests/sources/certificates.rs`. It fails on 86331099.
+
+**Remaining.** A P-521 key works only with TLS 1.3, because TLS 1.2 also requires that curve among the key exchanges. `postgres-protocol` still
+refuses SCRAM verifiers of more than 100,000 iterations.
