@@ -10,4 +10,5 @@
 
 **Cost.** Two empty messages per marker instead of one.
 
-**Test.** `a_recent_read_sees_silent_ddl_beside_another_writer` in `crates/tidemark/tests/sources/reverted_changes.rs`. It depends on a race to fail.
+**Test.** `a_recent_read_sees_silent_ddl_beside_another_writer` in `crates/tidemark/tests/sources/reverted_changes.rs`.
+It depends on a race, and passed in 5 of 5 runs on 86331099 on a loaded machine, so it is no proof of the fix.
