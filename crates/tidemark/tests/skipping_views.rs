@@ -146,12 +146,17 @@ async fn the_skips_of_a_temporal_view_leave_no_running_thread() {
         let next_read = query_integer(&client, "SELECT mz_now()").await + 400;
         wait_until_rows(&client, &format!("SELECT mz_now() > {next_read}"), &["t"]).await;
     }
-    // One thread works on the backlog.
     wait_until(async || {
         let threads = std::fs::read_dir(format!("/proc/{}/task", worker.pid)).unwrap().flatten();
         let states = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("stat")).ok());
         let running = Vec::from_iter(states.filter(|state| state.contains(") R ")));
-        if running.len() <= 1 { Ok(()) } else { Err(format!("these threads still run: {running:?}")) }
+        // One thread works on the backlog, until the view abandons it.
+        let sql = "SELECT count(*) FROM tidemark.frontiers WHERE name LIKE '%leased' AND is_lagging";
+        if running.len() <= usize::from(query_integer(&client, sql).await > 0) {
+            Ok(())
+        } else {
+            Err(format!("these threads still run: {running:?}"))
+        }
     })
     .await;
 }
