@@ -12,4 +12,4 @@ it has saved, not by the number of their updates.
 
 **Cost.** Resolved changes are applied in key order from a B-tree instead of a hash map. That was not measured.
 
-**Wrong guess.** The first design only cut the old batch into slices. Each slice would then have put two versions of the hot row into the changelog, which is 640 MB in this case.
+**Wrong guess.** The first fix added the changes of each slice to the changelog. That was enough for one hot row, but not for many: [D774](D774-repeated-updates-keep-every-version.md).

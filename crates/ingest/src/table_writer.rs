@@ -1,4 +1,7 @@
 //! Applies the writes of one cut to one table in slices of bounded memory, however large the replaced rows are.
+//!
+//! The first slices change the rows, and the last ones *seal* them: they add the net changes to the changelog. A row that the cut
+//! updates many times therefore has one old version, unless a shortage of memory makes the writer seal earlier.
 
 use std::collections::VecDeque;
 
@@ -27,13 +30,21 @@ pub struct TableWriter {
     clear_cursor: Option<u32>,
     /// The changes that the next slice prepares. It follows the size of the rows.
     slice_change_count: usize,
+    has_unsealed_changes: bool,
 }
 
 impl TableWriter {
     /// `writes` are in serial order.
     pub fn new(timestamp: Timestamp, writes: Vec<PartitionWrites>) -> Self {
         let (writes, resolved_rows) = (writes.into(), ResolvedRows::new());
-        Self { timestamp, writes, resolved_rows, clear_cursor: None, slice_change_count: SLICE_CHANGE_COUNT }
+        Self {
+            timestamp,
+            writes,
+            resolved_rows,
+            clear_cursor: None,
+            slice_change_count: SLICE_CHANGE_COUNT,
+            has_unsealed_changes: false,
+        }
     }
 
     pub fn get_timestamp(&self) -> Timestamp {
@@ -41,6 +52,14 @@ impl TableWriter {
     }
 
     pub fn is_complete(&self) -> bool {
+        self.has_changed_all_rows() && !self.has_unsealed_changes
+    }
+
+    pub fn has_unsealed_changes(&self) -> bool {
+        self.has_unsealed_changes
+    }
+
+    fn has_changed_all_rows(&self) -> bool {
         self.writes.is_empty() && self.resolved_rows.is_empty() && self.clear_cursor.is_none()
     }
 
@@ -51,8 +70,16 @@ impl TableWriter {
     }
 
     /// Applies the next slice to `table`, and returns about the memory that it has taken.
-    pub fn apply_slice(&mut self, table: &mut Table) -> usize {
-        table.last_write = self.timestamp;
+    /// If it `needs_memory`, it seals the earlier slices first, after which their old versions can be freed.
+    pub fn apply_slice(&mut self, table: &mut Table, needs_memory: bool) -> usize {
+        if self.has_unsealed_changes && (needs_memory || self.has_changed_all_rows()) {
+            self.has_unsealed_changes = table.store.seal_slice(self.timestamp, SLICE_BYTES);
+            if self.has_unsealed_changes {
+                charge_rows(SLICE_CHANGE_COUNT);
+            }
+            return usize::from(self.has_unsealed_changes) * SLICE_BYTES;
+        }
+        (table.last_write, self.has_unsealed_changes) = (self.timestamp, true);
         if self.resolved_rows.is_empty() && self.clear_cursor.is_none() {
             let Some(first) = self.writes.front_mut() else { return 0 };
             if first.may_change_any_row() {
@@ -159,7 +186,7 @@ mod tests {
         let (mut writer, mut sizes) = (TableWriter::new(table.last_write + 2, vec![writes]), Vec::new());
         while !writer.is_complete() {
             let previous_bytes = table.store.get_stats().changelog_bytes;
-            writer.apply_slice(table);
+            writer.apply_slice(table, false);
             sizes.push(table.store.get_stats().changelog_bytes - previous_bytes);
         }
         sizes
@@ -189,6 +216,14 @@ mod tests {
             assert!(sizes.iter().sum::<usize>() > (40 + expected_count) * DOCUMENT_BYTES, "{sizes:?}");
             assert_eq!(table.store.get_stats().row_count, expected_count);
         }
+    }
+
+    #[test]
+    fn repeated_updates_of_more_rows_than_a_slice_leave_one_change_each() {
+        let build_update =
+            |index: i64| (Row::pack([Datum::Int(index % 40), Datum::Int(1 + index), Datum::Null]), UPSERT);
+        let sizes = apply_changes(&mut create_documents(40), (0..10_000).map(build_update).collect(), vec![2]);
+        assert_eq!(sizes.iter().sum::<usize>() / DOCUMENT_BYTES, 2 * 40);
     }
 
     #[test]

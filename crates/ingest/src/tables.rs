@@ -175,7 +175,7 @@ pub struct UnboundedWriter;
 impl SliceScheduler for UnboundedWriter {
     fn complete_write(&mut self, _: PartitionId, table: &mut Table, mut writer: TableWriter) -> anyhow::Result<()> {
         while !writer.is_complete() {
-            writer.apply_slice(table);
+            writer.apply_slice(table, false);
         }
         Ok(())
     }

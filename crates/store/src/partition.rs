@@ -129,7 +129,7 @@ pub struct Partition {
 pub struct AppliedSlice {
     /// The number of changes, from the first one.
     pub change_count: usize,
-    /// About the memory of their old and new rows, with the most that ordered indexes can copy of them.
+    /// About the memory of their old and new rows.
     pub byte_count: usize,
 }
 
@@ -290,7 +290,7 @@ impl Partition {
             let insertions = pair_diffs(&batch.rows, &self.key_columns).filter(|update| update.diff > 0);
             apply_in_chunks(&mut state, insertions, hash_key, apply);
         }
-        seal_changes(&mut state, None);
+        seal_changes(&mut state, None, usize::MAX);
         state.errors.append(batch.timestamp, &batch.errors);
         if let Some(entry) = entry {
             self.record_entry(&mut state, entry);
@@ -305,9 +305,11 @@ impl Partition {
     /// If `timestamp` is below the upper or below that of an earlier write.
     pub fn apply_upserts<'a>(&self, timestamp: Timestamp, changes: impl IntoIterator<Item = Change<'a>>) {
         self.apply_slice(timestamp, changes, usize::MAX);
+        self.seal_slice(timestamp, usize::MAX);
     }
 
     /// Like [`Partition::apply_upserts`], but stops after the change with which [`AppliedSlice::byte_count`] reaches `limit_bytes`.
+    /// Calls of [`Partition::seal_slice`] must follow before the timestamp is complete. The diffs are net of all slices until then.
     pub fn apply_slice<'a>(
         &self,
         timestamp: Timestamp,
@@ -320,6 +322,7 @@ impl Partition {
             Change::Upsert(row) | Change::Merge(row, _) => table.rows.key.hash_row_key(row),
             Change::Delete(key) => table.rows.key.hash_bytes(key),
         };
+        let previous_bytes = state.table.unsealed_bytes;
         let (mut slice, mut packer) = (AppliedSlice { change_count: 0, byte_count: 0 }, RowPacker::new());
         apply_in_chunks(&mut state, changes.into_iter(), hash_key, |table, hash, change| {
             match change {
@@ -332,22 +335,30 @@ impl Partition {
                 Change::Delete(key) => table.delete_key(hash, key),
             }
             slice.change_count += 1;
-            slice.byte_count = table.unsealed_bytes * (1 + table.indexes.len());
+            slice.byte_count = table.unsealed_bytes - previous_bytes;
             slice.byte_count < limit_bytes
         });
+        slice
+    }
+
+    /// Adds the next changes of [`Partition::apply_slice`] to the changelog and to the ordered indexes, as far as those grow by about
+    /// `limit_bytes`. Returns whether any are left.
+    pub fn seal_slice(&self, timestamp: Timestamp, limit_bytes: usize) -> bool {
+        let mut state = self.begin_write(timestamp);
+        let _scope = self.row_memory.enter();
         if timestamp == self.as_of {
-            seal_changes(&mut state, None);
-            return slice;
+            return seal_changes(&mut state, None, usize::MAX);
         }
-        let diff_bytes = state.table.unsealed_bytes.max(1);
+        let limit_bytes = (limit_bytes / (1 + state.table.indexes.len())).max(1);
+        let diff_bytes = state.table.unsealed_bytes.clamp(1, limit_bytes);
         let mut diffs = self.changelog_memory.charge_allocations(|| RowBatchBuilder::with_capacity(diff_bytes));
-        seal_changes(&mut state, Some(&mut diffs));
+        let has_unsealed_changes = seal_changes(&mut state, Some(&mut diffs), limit_bytes);
         if !diffs.is_empty() {
             let copy_diffs = || UpdateBatch::new(timestamp, diffs.to_batch());
             let entry = RwLockWriteGuard::unlocked(&mut state, || create_entry(&self.changelog_memory, copy_diffs));
             self.record_entry(&mut state, entry);
         }
-        slice
+        has_unsealed_changes
     }
 
     /// Declares the times below `upper` complete. A lower value than the current one has no effect.
@@ -531,7 +542,7 @@ impl Partition {
         self.compact_below(target, laziness, || self.get_upper());
     }
 
-    /// Returns the changes at `timestamp`, which is being written, and frees all history through that time, apart from the versions
+    /// Returns the sealed changes at `timestamp`, which is being written, and frees all history through that time, apart from the versions
     /// that running scans see. Nothing is readable until it is complete. Only the writer may call it, and may then continue.
     pub fn take_open_changes(&self, timestamp: Timestamp) -> ChangeReader {
         let changes = ChangeReader::new(&self.state.read().changelog, timestamp - 1, timestamp);
@@ -622,10 +633,19 @@ impl Partition {
     }
 }
 
-fn seal_changes(state: &mut RwLockWriteGuard<'_, State>, mut diffs: Option<&mut RowBatchBuilder>) {
-    while state.table.seal_changes(diffs.as_deref_mut()) {
+/// Returns whether unsealed changes are left, because `diffs` has `limit_bytes`.
+fn seal_changes(
+    state: &mut RwLockWriteGuard<'_, State>,
+    mut diffs: Option<&mut RowBatchBuilder>,
+    limit_bytes: usize,
+) -> bool {
+    while state.table.seal_changes(diffs.as_deref_mut(), limit_bytes) {
+        if diffs.as_ref().is_some_and(|diffs| diffs.get_byte_size() >= limit_bytes) {
+            return true;
+        }
         RwLockWriteGuard::bump(state);
     }
+    false
 }
 
 /// Applies each item to the table, until `apply` returns false. Each chunk is prefetched first, and followed by waiting readers.

@@ -66,7 +66,9 @@ fn the_changes_of_an_open_timestamp_leave_memory_while_a_scan_keeps_its_rows() {
     for slice_index in 0..20 {
         write_rows(&partition, 5, (slice_index..ROW_COUNT).step_by(15), slice_index);
         let keys = Vec::from_iter((slice_index..ROW_COUNT).step_by(90).map(|id| Key::pack([Datum::Int(id)])));
-        partition.apply_upserts(5, keys.iter().map(Change::Delete));
+        // Some of these stay unsealed while the history is freed.
+        partition.apply_slice(5, keys.iter().map(Change::Delete), usize::MAX);
+        assert_eq!(partition.seal_slice(5, if slice_index < 19 { 50_000 } else { usize::MAX }), slice_index < 19);
         for batch in partition.take_open_changes(5) {
             updates.extend(batch.rows.iter().map(|(row, diff)| (row.to_row(), diff)));
         }

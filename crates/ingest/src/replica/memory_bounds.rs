@@ -101,10 +101,12 @@ impl SliceScheduler for BoundedWriter<'_> {
         let class = if self.is_served { MemoryClass::Release } else { MemoryClass::Growth };
         let (timestamp, mut spill, mut claim) = (writer.get_timestamp(), None, None);
         while !writer.is_complete() {
+            let mut needs_memory = false;
             if self.applied_bytes >= SLICE_BYTES {
                 let claim = claim.get_or_insert_with(|| self.context.worker.memory_grants.create_claim());
                 claim.set_bytes(writer.estimate_insertion_count() * ROW_OVERHEAD_BYTES);
-                if spill.is_none() && must_spill(self.context, class) {
+                needs_memory = must_spill(self.context, class);
+                if spill.is_none() && needs_memory {
                     spill = Some(self.start_spill(partition, &table.store, timestamp)?);
                 }
                 if let Some(spill) = &mut spill {
@@ -112,10 +114,13 @@ impl SliceScheduler for BoundedWriter<'_> {
                     if MemoryPool::get_current().get_excess_bytes(MemoryClass::Cut) > 0 {
                         table.store.clear_indexes(true);
                     }
-                    wait_for_memory(self.is_served)?;
+                    // Sealing frees the old versions of the earlier slices, so it must not wait for their memory.
+                    if !writer.has_unsealed_changes() {
+                        wait_for_memory(self.is_served)?;
+                    }
                 }
             }
-            self.applied_bytes += writer.apply_slice(table);
+            self.applied_bytes += writer.apply_slice(table, needs_memory);
         }
         if let Some(mut spill) = spill {
             spill_slices(&table.store, timestamp, &mut spill)?;

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use tidemark_catalog::{Item, Table};
 use tidemark_expr::ScalarExpr;
-use tidemark_protocol::write::{SpillFile, SpilledWrites};
+use tidemark_protocol::write::{SpillFile, SpilledWrites, get_write_buffer_bytes};
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::work::{charge_rows, charge_work, estimate_row_work};
 use tidemark_repr::{Arena, Datum, DatumBuffer, Diff, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlResult};
@@ -29,6 +29,20 @@ impl BulkInsert {
     }
 }
 
+/// Removes and returns the first rows of `rows` whose checks need about the memory of one write buffer, however narrow they are.
+fn split_row_prefix(rows: &mut RowBatch) -> RowBatch {
+    /// The key, the reference and the index entries of one row.
+    const ROW_OVERHEAD_BYTES: usize = 128;
+    const MIN_ROW_COUNT: usize = 4096;
+    let max_row_count = MIN_ROW_COUNT.max(get_write_buffer_bytes() / ROW_OVERHEAD_BYTES);
+    if rows.len() <= max_row_count {
+        return std::mem::take(rows);
+    }
+    let mut suffix = rows.clone();
+    suffix.skip_entries(max_row_count);
+    rows.split_prefix(rows.get_byte_size() - suffix.get_byte_size())
+}
+
 impl Transaction {
     /// Buffers the rows of a `COPY` and returns their number. After an error, the caller must roll the statement back.
     ///
@@ -45,8 +59,16 @@ impl Transaction {
         self.resolve_clock_reads(context, source).await?;
         self.reads.lock().target_tables.insert(plan.table.id);
         let (mut bulk_insert, mut row_count) = ((batches.len() > 1).then(BulkInsert::new), 0);
-        for rows in batches {
-            let rows = rows?;
+        let (mut batches, mut remaining) = (batches, RowBatch::default());
+        loop {
+            if remaining.is_empty() {
+                let Some(rows) = batches.next() else { break };
+                remaining = rows?;
+            }
+            let rows = split_row_prefix(&mut remaining);
+            if !remaining.is_empty() && bulk_insert.is_none() {
+                bulk_insert = Some(BulkInsert::new());
+            }
             row_count += rows.len() as u64;
             if plan.is_changes {
                 let writes = self.build_change_writes(plan, &rows, context, source).await?;

@@ -18,7 +18,7 @@ const SEALED_RECORD_COUNT: usize = u64::BITS as usize;
 impl Table {
     /// Gives the following changes `timestamp`.
     pub fn begin_write(&mut self, timestamp: Timestamp) {
-        (self.written_timestamp, self.unsealed_bytes) = (timestamp, 0);
+        self.written_timestamp = timestamp;
         self.undo_log.begin_write(timestamp);
     }
 
@@ -118,17 +118,21 @@ impl Table {
     }
 
     /// Seals some records of the write in progress, and appends their net changes to `diffs`. Returns whether
-    /// any are left.
-    pub fn seal_changes(&mut self, mut diffs: Option<&mut RowBatchBuilder>) -> bool {
+    /// any are left. It stops once `diffs` has `limit_bytes`.
+    pub fn seal_changes(&mut self, mut diffs: Option<&mut RowBatchBuilder>, limit_bytes: usize) -> bool {
         let end = self.undo_log.get_live_range().end;
-        let unsealed = self.first_unsealed..end.min(self.first_unsealed + SEALED_RECORD_COUNT as u64);
+        let mut unsealed = self.first_unsealed..end.min(self.first_unsealed + SEALED_RECORD_COUNT as u64);
         let has_indexes = !self.indexes.is_empty() || self.has_duplicates();
         if diffs.is_none() && !has_indexes {
-            self.first_unsealed = end;
+            (self.first_unsealed, self.unsealed_bytes) = (end, 0);
             return false;
         }
         let mut changes = SmallVec::<[_; SEALED_RECORD_COUNT]>::new();
         for sequence in unsealed.clone() {
+            if diffs.as_ref().is_some_and(|diffs| diffs.get_byte_size() >= limit_bytes) {
+                unsealed.end = sequence;
+                break;
+            }
             let old = Version::decode(self.undo_log.get_record(sequence));
             let address = self.rows.get_slots().find_address(old.slot).expect("a slot outlives its records");
             let new = self.rows.get_version(address);
@@ -160,6 +164,7 @@ impl Table {
             self.undo_log.mark_for_cleanup(sequence);
         }
         self.first_unsealed = unsealed.end;
+        self.unsealed_bytes = if unsealed.end < end { self.unsealed_bytes } else { 0 };
         unsealed.end < end
     }
 }

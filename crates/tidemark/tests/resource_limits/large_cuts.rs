@@ -1,8 +1,11 @@
 //! No committed cut takes an ingest worker above its cap, and no admitted write fails to fit.
 
-use crate::common::{query_integer, query_rows, wait_until_rows};
+use futures::SinkExt;
+use tokio_postgres::Client;
+
+use crate::common::{TestCluster, query_integer, query_rows, wait_until_rows};
 use crate::resource_limits::{
-    assert_peak_within_cap, insert_documents, restart_node, start_with_ingest_limit, try_statement,
+    assert_peak_within_cap, build_flags, insert_documents, restart_node, start_with_ingest_limit, try_statement,
 };
 
 const LIMIT_MIB: u64 = 192;
@@ -99,4 +102,35 @@ async fn the_history_of_a_bulk_deletion_refuses_no_write_to_a_retained_table() {
             .ok_or(format!("{history_bytes} bytes of history are in memory, and {file_bytes} in files"))
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_change_feed_that_updates_the_same_rows_repeatedly_fits_the_memory() {
+    let cluster = start_with_ingest_limit(LIMIT_MIB, &[]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE shipments (id int PRIMARY KEY, scan_count int, route text)").await;
+    query_rows(&client, "INSERT INTO shipments SELECT id, 0, repeat('r', 1000) FROM generate_series(0, 9999) id").await;
+    let lines: String = (0..200_000).map(|index| format!("U\t{}\t{}\n", index % 10_000, 1 + index / 10_000)).collect();
+    copy_lines(&client, "COPY shipments (id, scan_count) FROM STDIN WITH (CHANGES)", lines).await;
+    assert_eq!(query_integer(&client, "SELECT count(*) FROM shipments WHERE scan_count = 20").await, 10_000);
+    assert_peak_within_cap(&cluster, "ingest-0", LIMIT_MIB);
+}
+
+#[tokio::test]
+async fn a_copy_of_narrow_rows_needs_only_a_few_write_buffers_of_its_frontend() {
+    let flags =
+        ["--ingest-workers=1", "--set=frontend.write-buffer-bytes=2000000", "--set=frontend.max-memory-bytes=16000000"];
+    let cluster = TestCluster::start(&build_flags(&flags));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE scans (id int PRIMARY KEY, note text)").await;
+    copy_lines(&client, "COPY scans (id) FROM STDIN", (0..600_000).map(|id| format!("{id}\n")).collect()).await;
+    assert_eq!(query_integer(&client, "SELECT count(*) FROM scans").await, 600_000);
+}
+
+async fn copy_lines(client: &Client, sql: &str, lines: String) {
+    let mut sink = std::pin::pin!(client.copy_in(sql).await.unwrap());
+    for chunk in lines.as_bytes().chunks(1 << 16) {
+        sink.send(bytes::Bytes::copy_from_slice(chunk)).await.unwrap();
+    }
+    sink.finish().await.unwrap();
 }
