@@ -9,7 +9,7 @@ bytes admitted one part after another. The cut was then applied without a check 
 Each worker also withholds from its grants what its running large writes have yet to insert. A cut that does not fit anyway follows [large cuts](../decisions/large-cuts.md).
 
 **Test.** `writes_that_wait_for_a_cut_keep_their_part_of_the_free_memory` in `memory_grants/ledger.rs`, and `the_parts_of_a_commit_in_many_logs_share_the_free_memory` in
-`crates/tidemark/tests/resource_limits/large_cuts.rs`.
+`crates/tidemark/tests/resource_limits/large_cuts.rs`. The second also passed on 86331099, where its smaller commit stayed below the cap.
 
 **Cost.** Such a `COPY` now gets 53200, as it does without partitions. Each admitted write takes the lock of the grants once more.
 
