@@ -185,7 +185,10 @@ async fn a_large_snapshot_precedes_the_changes_during_its_delivery() {
 
 #[tokio::test]
 async fn idle_cursors_share_a_limit_on_the_rows_that_a_worker_copies() {
-    let cluster = TestCluster::start(&["--coordinators=1", "--frontends=1", "--clusters=1", "--ingest-workers=1"]);
+    // 13 cursors then reach the limit. With more than 32, the worker would end the oldest for their pins, if they are slow.
+    let limit_flag = "--set=ingest.memory-limit-bytes=1073741824";
+    let cluster =
+        TestCluster::start(&["--coordinators=1", "--frontends=1", "--clusters=1", "--ingest-workers=1", limit_flag]);
     let client = cluster.connect(0).await;
     for sql in [
         "CREATE TABLE notes (id int PRIMARY KEY, due int, note text) PARTITION BY HASH (id) PARTITIONS 1",
@@ -208,5 +211,6 @@ async fn idle_cursors_share_a_limit_on_the_rows_that_a_worker_copies() {
         assert!(start.elapsed() < Duration::from_secs(60), "80 copies were accepted");
     };
     assert_eq!(error.code().map(|code| code.code()), Some("53200"), "{error:?}");
+    assert!(format!("{error:?}").contains("the streamed scans of this frontend"), "{error:?}");
     assert_eq!(query_rows(&client, &query).await.len(), 2000);
 }
