@@ -109,6 +109,7 @@ def main():
         connection.execute("INSERT INTO parcels VALUES (4, 'cph', 1)")
         subprocess.run(["dbt", "run", "--quiet"], cwd=directory, check=True, stdout=sys.stderr)
         assert sorted(row[1:] for row in subscriber.execute("FETCH 2 changes")) == [(-1, 35), (1, 70)]
+        subscriber.commit()
         check_retained_history(directory, connection)
         check_model_options(directory, connection)
     replaced = connection.execute("SELECT name FROM tidemark.objects WHERE replaced_at IS NOT NULL").fetchall()

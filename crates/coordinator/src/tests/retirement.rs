@@ -7,6 +7,7 @@ use super::*;
 #[test]
 fn a_retiring_replica_stays_while_a_complete_copy_is_far_behind() {
     let (mut harness, [current, cut_off, leaving]) = start_with_log();
+    harness.register_node("compute", Role::Compute);
     harness.execute_ddl("CREATE MATERIALIZED VIEW v WITH (RETAIN HISTORY FOR '1h') AS SELECT 1 AS a");
     harness.initialize_logs();
     let (successor, archive) =
