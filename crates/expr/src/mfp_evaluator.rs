@@ -120,6 +120,10 @@ impl MfpEvaluator {
                     ),
                 )
                 .map(|()| true);
+            if is_accepted.is_err() {
+                // The buffer has reached the limit of a row, and would count as state for as long as the evaluator lives.
+                self.output = RowPacker::new();
+            }
         }
         self.columns.restore(columns);
         Ok(is_accepted?.then_some(self.output.as_row()))
@@ -323,5 +327,20 @@ impl<'a> Cursor<'a> {
         let (columns, rest) = self.rest.as_row().split_at(count);
         (self.rest, self.next_column) = (rest.iter(), start + count);
         columns
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_repr::SqlState;
+
+    use super::*;
+
+    #[test]
+    fn a_row_above_the_size_limit_leaves_no_buffer() {
+        let (mut evaluator, text) = (MfpEvaluator::new(Mfp::new(1).project([0; 600])), "x".repeat(1 << 20));
+        let error = evaluator.evaluate_datums(&[Datum::Text(&text)]).unwrap_err();
+        assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED);
+        assert_eq!(evaluator.output.as_row().as_bytes().len(), 0);
     }
 }

@@ -196,9 +196,16 @@ impl Pipeline {
             for (row, diff) in rows {
                 let arena = Arena::new();
                 join.right.decode_row(row, &mut registers);
-                let key =
-                    join.keys.iter().map(|key| key.right.evaluate_with_parameters(&registers, parameters, &arena));
-                table.insert_row(table.hash_key(key)?, row, diff);
+                let mut can_match = true;
+                let hash = table.hash_key(join.keys.iter().map(|key| {
+                    let value = key.right.evaluate_with_parameters(&registers, parameters, &arena)?;
+                    can_match &= key.nulls_equal || !value.is_null();
+                    Ok(value)
+                }))?;
+                // Rows with a NULL key would form one chain, which every left row with a NULL key visits in vain.
+                if can_match {
+                    table.insert_row(hash, row, diff);
+                }
             }
             tables.resize_with(index, || None);
             tables.push(Some(table));

@@ -4,5 +4,6 @@ mod database;
 mod hidden_rows;
 mod indexes;
 mod limits;
+mod null_keys;
 mod plans;
 mod transactions;

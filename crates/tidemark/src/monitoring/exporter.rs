@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tidemark_runtime::timing::BACKGROUND_INTERVAL;
 
+use super::label_escapes::EscapingRecorder;
+
 /// The upper bounds of the buckets of every histogram.
 pub const BUCKET_BOUNDS_SECONDS: [f64; 16] =
     [0.0001, 0.0002, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0, 10.0];
@@ -17,7 +19,7 @@ impl Exporter {
     pub fn install() -> anyhow::Result<Self> {
         let recorder = PrometheusBuilder::new().set_buckets(&BUCKET_BOUNDS_SECONDS)?.build_recorder();
         let handle = recorder.handle();
-        tidemark_runtime::process::install_metrics_recorder(recorder)?;
+        tidemark_runtime::process::install_metrics_recorder(EscapingRecorder(recorder))?;
         let maintained = handle.clone();
         tidemark_runtime::spawn(async move {
             loop {

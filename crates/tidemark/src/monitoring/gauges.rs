@@ -12,6 +12,7 @@ use tidemark_protocol::control::ClusterDescription;
 use tidemark_repr::memory::{MemoryKind, NodeMemory};
 
 use super::Monitor;
+use super::label_escapes::EscapingRecorder;
 use super::readiness::MAX_STALL_DURATION;
 use crate::lag;
 
@@ -22,7 +23,7 @@ pub async fn render_gauges(monitor: &Monitor) -> String {
     let is_current = monitor.get_stall_duration() <= MAX_STALL_DURATION;
     let control = monitor.control.get().filter(|_| monitor.role == Role::Coordinator && is_current);
     let description = if monitor.role == Role::Coordinator { monitor.describe_cluster().await } else { None };
-    let recorder = PrometheusBuilder::new().build_recorder();
+    let recorder = EscapingRecorder(PrometheusBuilder::new().build_recorder());
     metrics::with_local_recorder(&recorder, || {
         gauge!("tidemark_build_info", "role" => monitor.role.to_string(), "version" => env!("CARGO_PKG_VERSION"))
             .set(1);
@@ -47,7 +48,7 @@ pub async fn render_gauges(monitor: &Monitor) -> String {
             }
         }
     });
-    recorder.handle().render()
+    recorder.0.handle().render()
 }
 
 fn record_process(monitor: &Monitor) {

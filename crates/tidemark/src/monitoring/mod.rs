@@ -7,6 +7,7 @@ mod access;
 mod exporter;
 mod gauges;
 mod http;
+mod label_escapes;
 mod overview;
 mod readiness;
 
