@@ -122,11 +122,12 @@ impl ServedTables {
                 self.attach_partitions(applied)?;
             }
         }
-        // Registering a partition may advance it, so only a registered one is detached.
-        let is_bulk = |partition: &_, writes: &mut Vec<_>| {
-            self.registrations.contains_key(partition) && is_bulk_write(&*writes, uncut_bytes)
-        };
+        // A table that this cut creates is registered only once it is attached again, because registering advances it.
+        let is_bulk = |_: &_, writes: &mut Vec<_>| self.is_served() && is_bulk_write(&*writes, uncut_bytes);
         let bulk_writes: CutWrites = writes.extract_if(.., is_bulk).collect();
+        for (&partition, writes) in &bulk_writes {
+            self.tables.ensure_table(partition, &writes[0].key_columns);
+        }
         if !bulk_writes.is_empty() {
             metrics::counter!("tidemark_log_bulk_writes_total").increment(1);
             let mut registrations = self.registrations.extract_if(.., |id, _| bulk_writes.contains_key(id)).collect();

@@ -68,3 +68,25 @@ async fn other_tables_of_the_log_advance_during_a_bulk_write() {
     assert_eq!(query_rows(&client, "SELECT count(*), sum(value) FROM bulk").await, expected);
     assert_eq!(query_integer(&client, "SELECT * FROM counter_total").await, 0);
 }
+
+#[tokio::test]
+async fn the_load_of_a_table_that_its_transaction_creates_is_a_bulk_write() {
+    let (mut cluster, client) = start_cluster(&[]).await;
+    query_rows(&client, "SET statement_timeout = 0").await;
+    let load = format!("INSERT INTO bulk SELECT generate_series(1, {ROW_COUNT}), 1");
+    query_rows(&client, &format!("BEGIN; CREATE TABLE bulk (id int PRIMARY KEY, value int); {load}; COMMIT")).await;
+    upsert_rows(&client, "VALUES (1, 2), (0, 1)").await;
+    let (totals, expected) =
+        ("SELECT count(*), sum(value) FROM bulk", [format!("{}|{}", ROW_COUNT + 1, ROW_COUNT + 2)]);
+    assert_eq!(query_rows(&client, totals).await, expected);
+    let mut bulk_write_count = 0.0;
+    for node in cluster.list_nodes().iter().filter(|node| node.name.starts_with("ingest")) {
+        bulk_write_count += node.fetch_metric("tidemark_log_bulk_writes_total").await;
+    }
+    assert!(bulk_write_count > 0.0, "the load has run in the task of the replica");
+
+    cluster.crash_and_restart();
+    let client = cluster.connect(0).await;
+    query_rows(&client, "SET statement_timeout = '120s'").await;
+    assert_eq!(query_rows(&client, totals).await, expected);
+}
