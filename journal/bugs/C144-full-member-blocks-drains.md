@@ -18,11 +18,10 @@ store them, and no drain began during a retirement. So each drain waited for the
 **Rejected.** Reporting the full voter as failed: it would then be replaced without a drain, and would not count toward the majority that any
 replacement needs.
 
-**What remains.** If the full member has restarted and cannot catch up, the drain of another still waits, as it did before D38's fix. By
-reading, that member never reports a complete history, which a retirement requires of each member that is up. Its own drain now ends that
-wait. The same relaxation may suit `is_history_complete`, but was not tried: it first needs a proof that no retained time loses a copy.
-`tests/known_issues/unwritable_member_blocks_drain.py` shows it.
+**Second cause.** A full member that has restarted never reports a complete history, which a retirement required of each member that is up.
+It now requires that of a majority and of the successor. Each of those has every retained time of the former member, so no time loses a copy.
 
 **Cost.** A drain can end while a minority of the staying members is not recoverable, as it was not before the drain. Their `/readyz` says so.
 
-**Tests.** `an_unrecoverable_member_does_not_block_the_drain_of_another` and `only_the_member_that_blocks_a_retirement_is_drained_during_it`.
+**Tests.** `an_unrecoverable_member_does_not_block_the_drain_of_another`, `a_member_without_history_does_not_block_the_drain_of_another` and
+`only_the_member_that_blocks_a_retirement_is_drained_during_it`.

@@ -59,13 +59,15 @@ The optimizer itself cannot be interrupted, so a slow view delays the planning o
 - `coordinator/src/tests/generations.rs`: `retained_history_keeps_the_partitions_of_a_view_without_the_planner` and
   `more_partitions_replace_the_generation_of_an_archive_only_after_a_reset`
 
-## Test of what is open
-
-An expected failure in `tests/known_issues`: `late_stages_give_one_partition.py`. It checks the number of partitions, not the 53200.
-
 ## Small views no longer wait for large ones
 
 The views of a transaction are now planned smallest first, and definitions of up to 32 KiB have a planner thread of their own. What remains open is a large definition, which
 can itself take longer than DDL may wait. Closing that needs a view without a layout, or stages that the frontend plans. The script now checks that case, and
 `a_small_view_is_planned_before_and_beside_a_large_one` the order. A test on real processes failed at a load average of 200, so a starved
 coordinator can miss the second for a small view too.
+
+## Large definitions
+
+Neither of those two ways was needed. The limit of 1 s came from the deadline of the DDL, so the client now polls `PlanStages` before it chooses one. Nothing is prepared or
+locked meanwhile. The leader keeps the view in progress across polls, and renews the finished ones. The wait ends after 30 s or 8 MiB of stages, which the manual states
+as a limit: without one, two transactions could displace each other's results forever. The test is `a_large_view_starts_with_its_partitions_behind_views_that_take_long_to_plan`.

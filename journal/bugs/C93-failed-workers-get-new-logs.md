@@ -15,7 +15,7 @@ retries every second and reports `RemovalFailure`. New logs and replacements pre
 
 **Cost.** One more report in protocol version 3.
 
-**Limit.** By reading, a disk that deletes files but cannot write them, such as a full one, still looks healthy while it has no replica. A new log with
-a majority on such disks waits for their repair.
+**Full disks** can delete files, and so looked healthy while they had no replica. Each worker now reports its free space, and less than 8 MiB counts as a disk error
+(`a_worker_with_a_full_disk_gets_no_new_log`). A log that is placed before the worker's first report can still get it.
 
 **Test.** `unreadable_files::spare_workers_with_failed_disks_are_unready_and_get_no_new_logs` (fencing).

@@ -21,6 +21,9 @@ on the initial disk while the first still runs. Elections, rejoins and publicati
 | | A publication between the agreement and the promotion | 18,373,138 | A stale read |
 | | A register waits for the floor of its rejoin | 932,075 | A stale read |
 | 5 coordinators of which 2 leave, no election | None | 4,972,488 | Holds |
+| A fourth votes, is counted, and one is removed; 1 election | None | 6,298,386 | Holds |
+| | A voter that is being removed does not campaign | 1,037,086 | An acknowledged entry is lost |
+| The same with 1 further restart instead of the election | None | 2,252,257 | Holds |
 | The oracle alone from 3 to 5, 2 restarts, single messages | None | 2,678,513 | Holds |
 | | Replies carry the count; each addition is published; a restart recovers the count | 285,116; 2,237,874; 3,962,944 | A stale read |
 
@@ -39,7 +42,7 @@ each needs a fault within a few messages.
 | Numbers after all tables are lost | At least the log's length times 65,536 | A counter on disk, which a rollback repeats. The term, which need not rise between two restarts |
 | Delay of a removal | The node timeout | A longer one, which lengthens the window of K17. A removal costs two entries and no data |
 | Addresses of added coordinators | `--coordinators` of the coordinators, from which other nodes fetch them | The metadata. A clone would then dial the original's added coordinators and supersede its first three. The price is a rolling restart of the coordinators |
-| Growth | One member at a time, each published before the next | Both at once: two of three and three of five need not intersect |
+| Growth | One member at a time, which votes before it is counted, and is published before the next | Both at once: two of three and three of five need not intersect. Counting first: [C610](../bugs/C610-failure-during-coordinator-addition.md) |
 
 ## Cost
 

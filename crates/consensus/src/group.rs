@@ -182,8 +182,10 @@ impl Group {
     }
 
     /// Creates a temporary file for [`Group::register_snapshot`] in the replica's directory.
-    pub fn create_snapshot_file(&self) -> Result<SnapshotWriter> {
-        Ok(SnapshotWriter::new(self.replica.snapshots.create_temporary_file()?, self.replica.wal.get_disk_space()))
+    pub async fn create_snapshot_file(&self) -> Result<SnapshotWriter> {
+        let replica = self.replica.clone();
+        let file = run_blocking(move || replica.snapshots.create_temporary_file()).await?;
+        Ok(SnapshotWriter::new(file, self.replica.wal.get_disk_space()))
     }
 
     /// Fsyncs `file`, makes it the snapshot of the log through the committed

@@ -246,7 +246,7 @@ impl<Machine: StateMachine> Applier<Machine> {
 }
 
 async fn save_snapshot(group: &Group, position: LogPosition, bytes: Vec<u8>) -> Result<()> {
-    let mut file = group.create_snapshot_file()?;
+    let mut file = group.create_snapshot_file().await?;
     let file = run_blocking(move || file.write_all(&bytes).map(|()| file)).await?;
     group.register_snapshot(position, file).await
 }

@@ -11,6 +11,10 @@
 //!
 //! With two voters, one restart can bring back a superseded process of the other. That is safe while every quorum has both.
 //! Its oracle register is stale, so a promotion also waits for a publication that has started after the agreement.
+//!
+//! A rejoin waits only for the voters of the latest membership, which may be the uncommitted end of a removal. The voter
+//! that is being removed then misses the announcement, so it does not campaign: it would accept the superseded process.
+//!
 //! `examples/membership_model` checks that each of these rules is needed, and that they suffice.
 
 use std::collections::BTreeSet;
@@ -28,6 +32,8 @@ use crate::{Incarnations, Term};
 pub struct VoterChoice {
     /// The choice applies only while the replica leads in this term.
     pub term: Term,
+    /// It also applies only while these are the voters, with those that are being added or removed.
+    pub previous_voters: BTreeSet<NodeId>,
     /// The target. The other members get no entries, and no rejoin waits for them.
     pub voters: BTreeSet<NodeId>,
     /// The user has completed a publication that started after this time.
@@ -58,6 +64,16 @@ pub fn list_stable_voters(replica: &Replica) -> BTreeSet<NodeId> {
     membership.voter_sets.into_iter().reduce(|left, right| &left & &right).unwrap_or_default()
 }
 
+/// Returns whether the latest membership in the log of a group with variable voters removes `replica`.
+pub fn is_being_removed(replica: &Replica) -> bool {
+    let (_, membership) = replica.find_membership(u64::MAX).unwrap_or_default();
+    replica.options.has_variable_voters && removes_voter(&membership.voter_sets, replica.node_id)
+}
+
+fn removes_voter(voter_sets: &[BTreeSet<NodeId>], node: NodeId) -> bool {
+    voter_sets.last().is_some_and(|target| !target.contains(&node))
+}
+
 /// Sends the incarnations of this leader of `term` to all voters and learners, and returns them if all then agree.
 async fn share_incarnations(replica: &Replica, term: Term) -> Option<Incarnations> {
     let Report { membership, incarnations, .. } = replica.build_report();
@@ -83,4 +99,17 @@ pub fn adopt_incarnations(replica: &Replica, term: Term, incarnations: Incarnati
         replica.transport.incarnations.record_announcement(node, incarnation);
     }
     Ok(replica.build_report())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_target_of_a_joint_membership_campaigns() {
+        let [three, four] = [3, 4].map(|count| BTreeSet::from_iter((0..count).map(NodeId)));
+        let (removal, addition) = ([four.clone(), three.clone()], [three, four]);
+        assert_eq!([2, 3].map(|node| removes_voter(&removal, NodeId(node))), [false, true]);
+        assert_eq!([2, 3].map(|node| removes_voter(&addition, NodeId(node))), [false, false]);
+    }
 }

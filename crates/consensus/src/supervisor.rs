@@ -121,18 +121,23 @@ async fn maintain_membership(replica: &Replica, raft: &Raft) -> anyhow::Result<(
         let metrics = raft.metrics().borrow_watched().clone();
         // A learner that holds what was committed one interval ago has caught up.
         let required = std::mem::replace(&mut previous_applied, metrics.last_applied);
-        let choice = replica.voter_choice.lock().clone().filter(|choice| choice.term == term);
+        let choice = replica.voter_choice.lock().clone().filter(|choice| {
+            choice.term == term && choice.previous_voters == metrics.membership_config.voter_ids().collect()
+        });
         let members = match replica.options.has_variable_voters {
             true => choice.iter().flat_map(|choice| choice.voters.clone()).collect(),
             false => replica.members.lock().target.iter().copied().collect(),
         };
-        if replica.wal.get_error().is_some() {
+        if replica.wal.get_error().is_some() || replica.wal.is_unwritable() && has_faster_follower(&metrics) {
             if let Some(successor) = find_successor(&metrics) {
                 raft.trigger().transfer_leader(successor).await?;
             }
             continue;
         }
-        let readmission = choice.filter(|choice| !choice.voters.is_subset(&list_stable_voters(replica)));
+        // A joint membership with this target has had its agreement. Its completion must not wait for a failed voter.
+        let is_promoted = metrics.membership_config.membership().get_joint_config().last() == Some(&members);
+        let readmission =
+            choice.filter(|choice| !is_promoted && !choice.voters.is_subset(&list_stable_voters(replica)));
         let change = plan_membership_change(&metrics, members, required.next_index());
         // A learner that has missed this leader's announcement needs the incarnations before it can catch up.
         match readmission.filter(|_| matches!(change, None | Some(ChangeMembers::ReplaceAllVoters(_)))) {
@@ -160,6 +165,12 @@ async fn follow_advice(replica: &Replica) -> anyhow::Result<()> {
             tracing::warn!(group = %replica.id, %successor, ?advice, ?result, "yielding the leadership");
         }
     }
+}
+
+/// Returns whether another voter has fsynced more entries than this leader. If all disks are slow, a handover gains nothing.
+fn has_faster_follower(metrics: &RaftMetrics) -> bool {
+    let find_matched = |node| *metrics.replication.as_ref()?.get(&node)?;
+    find_successor(metrics).and_then(find_matched) > find_matched(metrics.id)
 }
 
 /// Returns the other voter with the most advanced log.

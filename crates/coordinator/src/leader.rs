@@ -135,6 +135,7 @@ impl Leader {
             if is_new && node.role.is_worker() {
                 self.cut_builder.discard_heads(node.id);
                 self.frontiers.add_worker(node.id);
+                self.loads.memory.remove_node(node.id);
             }
         }
         for (node, _) in self.monitor.nodes.extract_if(.., |node, _| metadata.get_node(*node).is_none()) {
@@ -174,6 +175,7 @@ impl Leader {
             }
             (Report::CompleteHistories(logs), Some(record)) => record.complete_histories = logs,
             (Report::RemovalFailure(has_failed), Some(record)) => record.has_removal_failed = has_failed,
+            (Report::FreeDiskBytes(free_bytes), Some(record)) => record.free_disk_bytes = Some(free_bytes),
             (Report::RoundTrips(round_trips_ms), Some(record)) => record.round_trips_ms = round_trips_ms,
             (Report::Frontiers(report), Some(_)) => self.frontiers.record_report(node, report),
             (Report::Lookups(demands), Some(_)) => self.copies.record_demands(node, demands),
@@ -244,6 +246,10 @@ impl Leader {
     pub(crate) fn record_plan(&mut self, result: PlanResult, now_ms: u64) {
         self.reconciler.generations.plans.record_result(result, self.active_ms);
         self.next_placement_ms = now_ms;
+    }
+
+    pub(crate) fn remove_planned_requests(&mut self, requests: &mut Vec<PlanRequest>) {
+        self.reconciler.generations.plans.remove_planned_requests(requests, self.active_ms);
     }
 
     pub(crate) fn get_cut_deadline_ms(&self) -> u64 {
@@ -366,6 +372,11 @@ impl Leader {
     }
 
     fn review_placement(&mut self, state: &State, draft: &mut MetadataDraft) {
+        // The cut that registers a process places replicas on it too, and its predecessor had other memory.
+        let nodes = draft.get_metadata().nodes.values();
+        for node in nodes.filter(|node| !self.monitor.is_current_incarnation(node.id, node.incarnation)) {
+            self.loads.memory.remove_node(node.id);
+        }
         draft.push_changes(assign_lanes(draft.get_metadata()));
         draft.push_changes(self.copies.review_ranges(draft.get_metadata(), &self.frontiers));
         draft.push_changes(self.copies.review_copies(draft.get_metadata(), self.active_ms));
@@ -591,6 +602,10 @@ impl WorkerHealth for ReportedHealth<'_> {
 
     fn has_disk_error(&self, node: NodeId) -> bool {
         self.monitor.has_disk_error(node)
+    }
+
+    fn can_take_optional_replica(&self, node: NodeId, disk_bytes: u64) -> bool {
+        self.monitor.can_take_optional_replica(node, disk_bytes, self.active_ms)
     }
 
     fn is_lost(&self, node: NodeId, log: LogId) -> bool {

@@ -22,6 +22,7 @@ mod loads;
 mod locations;
 mod log_balance;
 mod log_leaders;
+mod lost_times;
 mod machine;
 mod membership;
 mod metadata_draft;
@@ -52,6 +53,7 @@ mod worker_memory;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::RwLock;
@@ -70,6 +72,7 @@ pub use stage_planning::PlanStages;
 use stage_planning::StagePlanner;
 use state::State;
 use term::LeaderTerm;
+pub use view_placement::count_awaited_replicas;
 
 /// The number of commands between two snapshots of the replicated state.
 const SNAPSHOT_INTERVAL: u64 = 6000;
@@ -108,6 +111,8 @@ struct Coordinator {
     started_at: Instant,
     /// A random number, from which the epochs of this process are derived.
     epoch_seed: u64,
+    /// Whether a leader has released a cut to this process. Any outage of all nodes then precedes that leader's epoch.
+    has_seen_release: AtomicBool,
     list_upgrade_operations: upgrade::ListUpgradeOperations,
     planner: StagePlanner,
 }
@@ -152,6 +157,7 @@ pub async fn run(context: CoordinatorContext, config: Config) -> anyhow::Result<
         oracle: OracleClient::start(network, &CoordinatorAddresses::new(context.coordinator_addresses.clone())),
         started_at: Instant::now(),
         epoch_seed: rand::random(),
+        has_seen_release: AtomicBool::new(false),
         list_upgrade_operations: context.list_upgrade_operations,
         planner: StagePlanner::new(context.plan_stages),
     });

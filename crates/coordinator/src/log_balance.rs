@@ -3,7 +3,8 @@
 //! # Invariant
 //!
 //! A move goes to a worker with at least two replicas fewer, so it lowers the sum of their squares and the moves end. It
-//! leaves its log in as many zones, lanes and hosts, so no other rule of placement undoes it.
+//! leaves its log in as many zones, lanes and hosts, so no other rule of placement undoes it. The failure of its target
+//! does, so that worker's next move waits twice as long each time.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,7 +62,9 @@ pub(crate) fn find_log_move(
     moves.into_iter().find(|&LogMove { log, joining, .. }| {
         let required_bytes = review.get_costs().estimate_log_replica(log, &[], joining)[&joining].memory_bytes;
         // The fullest replica admits the writes, so the target must keep as much free as the log needs.
+        // Its disk must hold a checkpoint beside the next one.
         free_bytes.get(&joining).is_some_and(|free_bytes| *free_bytes > 2 * required_bytes)
+            && health.can_take_optional_replica(joining, 2 * required_bytes)
     })
 }
 

@@ -8,6 +8,9 @@
 //!
 //! A removal leaves a majority of the **members**, which are the coordinators that the metadata counts. The oracle needs such
 //! a majority anyway, and with three members every cut stays on two disks.
+//!
+//! An added coordinator votes before it is counted. Otherwise the oracle would need a further register that cannot answer yet,
+//! and one failure would stop both it and the promotion. In between, no voter is removed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +32,9 @@ pub(crate) struct Observations {
 impl Observations {
     /// Returns the next voters. They either lose or gain members, because a readmission needs an answer of every voter.
     pub(crate) fn choose_voters(&self) -> BTreeSet<NodeId> {
+        if self.voters.contains(&self.get_candidate()) {
+            return self.voters.clone();
+        }
         let is_majority = |count: usize| 2 * count > self.member_count;
         let can_vote = |node: &NodeId| self.answers.get(node).is_some_and(|status| status.can_vote);
         let remaining = &self.voters - &self.dead_members;
@@ -39,8 +45,13 @@ impl Observations {
         members.filter(can_vote).chain(self.voters.iter().copied()).collect()
     }
 
-    /// Returns whether the next listed coordinator should become a member. The oracle's majority can rise before it votes,
-    /// so all members must vote and answer.
+    /// Returns the coordinator that is added next.
+    pub(crate) fn get_candidate(&self) -> NodeId {
+        NodeId(self.member_count as u32)
+    }
+
+    /// Returns whether the candidate should become a voter. Its promotion needs an answer of every voter, so all members must
+    /// vote and answer.
     pub(crate) fn should_add_member(&self) -> bool {
         let is_prepared = |node| {
             self.answers
@@ -101,5 +112,12 @@ mod tests {
         let mut observations = build_observations(3, "UUUuu");
         observations.answers.entry(NodeId(1)).and_modify(|status| status.listed_count = 3);
         assert!(!observations.should_add_member());
+    }
+
+    #[test]
+    fn no_voter_is_removed_before_the_added_one_is_counted() {
+        for states in ["UUDUu", "UUUDu"] {
+            assert_eq!([3, 4].map(|count| build_observations(count, states).choose_voters().len()), [4, 3], "{states}");
+        }
     }
 }

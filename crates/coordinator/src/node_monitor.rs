@@ -16,6 +16,11 @@ use crate::state::State;
 /// Past this many retained cuts of a log, a live replica that has not stored them no longer keeps them. It finds them in
 /// the log once it has caught up.
 const MAX_RETAINED_CUTS: usize = 10_000;
+/// A log can write nothing to a disk with less free space, which is its reserve for a checkpoint.
+const MIN_FREE_DISK_BYTES: u64 = 8 << 20;
+/// A worker that has lost a replica to an error gets no optional one for this long. Each further loss doubles it.
+const MIN_MOVE_BACKOFF_MS: u64 = 60_000;
+const MAX_BACKOFF_EXPONENT: u32 = 10;
 
 #[derive(Default)]
 pub(crate) struct NodeRecord {
@@ -30,6 +35,11 @@ pub(crate) struct NodeRecord {
     failed_since_ms: BTreeMap<LogId, u64>,
     /// Whether this ingest worker fails to delete the directory of an unassigned log.
     pub(crate) has_removal_failed: bool,
+    /// The free space for the logs of this ingest worker, if its file system reports one.
+    pub(crate) free_disk_bytes: Option<u64>,
+    /// The number of replicas that have left this process after an error, and the end of the resulting backoff.
+    lost_replica_count: u32,
+    backoff_end_ms: u64,
     pub(crate) archives: BTreeMap<PartitionId, ArchiveStatus>,
     /// Whether this ingest worker has no space for further changes that retained history depends on.
     pub(crate) is_history_full: bool,
@@ -52,6 +62,10 @@ impl NodeRecord {
             self.failed_since_ms.remove(&status.log);
         }
         self.logs.insert(status.log, status);
+    }
+
+    fn has_disk_space(&self, byte_count: u64) -> bool {
+        self.free_disk_bytes.is_none_or(|free_bytes| free_bytes >= MIN_FREE_DISK_BYTES.saturating_add(byte_count))
     }
 
     fn has_reported(&self) -> bool {
@@ -135,11 +149,12 @@ impl NodeMonitor {
         })
     }
 
-    /// Returns whether a majority of the replicas of the log `id`, and each one that is up, has copied its history.
+    /// Returns whether a majority of the replicas of the log `id`, and the successor if it is up, has copied its history. Each
+    /// of those has every time of the former member, so another member can copy from them once its disk has space.
     pub(crate) fn is_history_complete(&self, metadata: &Metadata, id: LogId) -> bool {
         let Some(log) = metadata.logs.get(&id) else { return false };
         let is_complete = |node| self.has_complete_history(node, id);
-        log.replicas.iter().all(|node| is_complete(*node) || !is_up(metadata, *node))
+        log.replicas.last().is_some_and(|node| is_complete(*node) || !is_up(metadata, *node))
             && has_majority(&log.replicas, |node| is_complete(node) && is_up(metadata, node))
     }
 
@@ -201,9 +216,16 @@ impl NodeMonitor {
         Some(now_ms.saturating_sub(*self.nodes.get(&node)?.failed_since_ms.get(&log)?))
     }
 
-    /// Returns whether `node` reports an error of its disk for any log, assigned or not.
+    /// Returns whether `node` reports a full disk, or an error of its disk for any log, assigned or not.
     pub(crate) fn has_disk_error(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|record| record.has_removal_failed || !record.failed_since_ms.is_empty())
+        self.nodes.get(&node).is_some_and(|record| {
+            record.has_removal_failed || !record.failed_since_ms.is_empty() || !record.has_disk_space(0)
+        })
+    }
+
+    /// Returns whether `node` has `disk_bytes` free beyond its reserve, and has not recently lost a replica to an error.
+    pub(crate) fn can_take_optional_replica(&self, node: NodeId, disk_bytes: u64, now_ms: u64) -> bool {
+        self.nodes.get(&node).is_some_and(|record| record.has_disk_space(disk_bytes) && now_ms >= record.backoff_end_ms)
     }
 
     /// Forgets the reports of log replicas that no longer exist. A later replica on the same node starts empty.
@@ -211,7 +233,11 @@ impl NodeMonitor {
         for (node, record) in &mut self.nodes {
             let is_member = |log: &LogDescriptor| log.list_members().any(|member| member == *node);
             record.logs.retain(|id, _| metadata.logs.get(id).is_some_and(is_member));
-            record.failed_since_ms.retain(|id, _| record.logs.contains_key(id));
+            for (_, failed_at_ms) in record.failed_since_ms.extract_if(.., |id, _| !record.logs.contains_key(id)) {
+                let backoff_ms = MIN_MOVE_BACKOFF_MS << record.lost_replica_count.min(MAX_BACKOFF_EXPONENT);
+                (record.lost_replica_count, record.backoff_end_ms) =
+                    (record.lost_replica_count + 1, failed_at_ms + backoff_ms);
+            }
         }
     }
 

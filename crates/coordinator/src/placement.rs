@@ -36,6 +36,8 @@ pub(crate) trait WorkerHealth {
     fn has_failed(&self, node: NodeId, log: LogId) -> bool;
     /// Returns whether `node` reports an error of its disk, so that a new replica may fail there.
     fn has_disk_error(&self, node: NodeId) -> bool;
+    /// Returns whether `node` has `disk_bytes` for another replica, and has not recently lost one to an error.
+    fn can_take_optional_replica(&self, node: NodeId, disk_bytes: u64) -> bool;
     /// Returns whether `node` has been silent, or its replica of `log` has failed, for long enough to lose that replica.
     fn is_lost(&self, node: NodeId, log: LogId) -> bool;
     /// Returns whether the replicas of `log` have copied its archives and held changes from the former ones.

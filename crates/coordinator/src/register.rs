@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use tidemark_consensus::Incarnations;
@@ -80,6 +81,7 @@ async fn serve_connection(
             let is_released = value >= committed && leader_epoch.is_some() && leader_epoch == state.lineage.get_epoch();
             if is_released || planted::is_active("frontend-recovers-register") {
                 register.recover(committed);
+                coordinator.has_seen_release.store(true, Ordering::Relaxed);
                 *register_count = state.metadata.coordinator_count;
             }
         }

@@ -2,7 +2,8 @@
 //!
 //! A review of the layouts takes a finished plan from the [`PlanQueue`] or requests it there, and the [`StagePlanner`]
 //! works on other threads. A partitioned view that DDL creates, gives retained history or replaces without
-//! staging needs a generation in the same cut, so it is planned before that DDL is submitted.
+//! staging needs a generation in the same cut, so it is planned before that DDL is submitted. DDL has a deadline, so a
+//! client that requires `PARTITIONS` first polls until the stages are planned.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use serde::Serialize;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_catalog::{Catalog, CatalogOp, HotKeys, Item, ItemKind, PhysicalPlan, RestoreStep, count_message_bytes};
 use tidemark_repr::Column;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::generations::{get_newest, needs_one_output};
 
@@ -116,6 +117,21 @@ impl PlanQueue {
         self.results.remove(index?).map(|(_, result)| result)
     }
 
+    /// Removes the `requests` that have a result, and keeps each such result for another [`RESULT_TIMEOUT_MS`]. It removes all
+    /// if further results could displace those.
+    pub(crate) fn remove_planned_requests(&mut self, requests: &mut Vec<PlanRequest>, now_ms: u64) {
+        let (mut unmatched, mut planned_bytes) = (Vec::from_iter(&mut self.results), 0);
+        requests.retain(|request| {
+            let index = unmatched.iter().position(|(_, result)| result.is_valid_for(request));
+            let Some((recorded_at_ms, result)) = index.map(|index| unmatched.swap_remove(index)) else { return true };
+            (*recorded_at_ms, planned_bytes) = (now_ms, planned_bytes + result.byte_count);
+            false
+        });
+        if planned_bytes > MAX_RESULT_BYTES / 2 {
+            requests.clear();
+        }
+    }
+
     pub(crate) fn has_requests(&self) -> bool {
         !self.requests.is_empty()
     }
@@ -192,9 +208,18 @@ impl StagePlanner {
     }
 
     pub(crate) async fn plan_view(&self, request: PlanRequest) -> PlanResult {
-        let fallback = request.clone();
+        let thread = self.acquire_thread(&request).await;
+        self.plan_on_thread(request, thread).await
+    }
+
+    /// Waits until the thread for `request` is free. It is taken until every clone of the result is dropped.
+    pub(crate) async fn acquire_thread(&self, request: &PlanRequest) -> Arc<OwnedMutexGuard<()>> {
         let lock = &self.locks[usize::from(count_message_bytes(&request.item) > MAX_SMALL_DEFINITION_BYTES)];
-        let (plan_stages, guard) = (self.plan_stages, lock.clone().lock_owned().await);
+        Arc::new(lock.clone().lock_owned().await)
+    }
+
+    pub(crate) async fn plan_on_thread(&self, request: PlanRequest, guard: Arc<OwnedMutexGuard<()>>) -> PlanResult {
+        let (fallback, plan_stages) = (request.clone(), self.plan_stages);
         let planning = tidemark_runtime::task::spawn_blocking(move || {
             let _guard = guard;
             request.compute_result(plan_stages)

@@ -36,6 +36,12 @@ pub(crate) struct Command {
     /// Replaces [`State::planned_results_version`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) planned_results_version: Option<String>,
+    /// Replaces [`State::timeline_lead_ms`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) timeline_lead_ms: Option<u64>,
+    /// In the first command of an epoch, the last time that a [lost history](crate::lost_times) can have used.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) last_ambiguous_time: Option<Timestamp>,
     pub(crate) skipped_ms: u64,
     pub(crate) update: Option<Arc<MetadataUpdate>>,
     /// The results of the requests that this command handles.
@@ -83,6 +89,9 @@ pub(crate) struct State {
     /// The results version of all stored plans. Formats 1 and 2 have none.
     #[serde(default)]
     pub(crate) planned_results_version: Option<String>,
+    /// How far the last cut is ahead of its leader's wall clock. It never influences a timestamp.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub(crate) timeline_lead_ms: u64,
     pub(crate) skipped_time: SkippedTime,
     pub(crate) subscribed: BTreeSet<CollectionId>,
     /// The tables whose log is or recently was down, with the since that their subscribers keep.
@@ -118,6 +127,9 @@ impl State {
                 self.lineage.record_results_version(command.results_version.clone(), cut.timestamp);
             }
             self.lineage.enter_epoch(epoch);
+            if let Some(last_time) = command.last_ambiguous_time {
+                self.lineage.record_ambiguous_times(last_time);
+            }
             self.lineage.record_cut(cut.previous, cut.timestamp)?;
         }
         if let Some(update) = &command.update {
@@ -125,6 +137,7 @@ impl State {
             self.last_node_id = self.metadata.nodes.keys().map(|id| id.0).fold(self.last_node_id, Ord::max);
         }
         self.last_cut = cut.timestamp;
+        self.timeline_lead_ms = command.timeline_lead_ms.unwrap_or(self.timeline_lead_ms);
         self.skipped_time.record_cut(CutTime { timestamp: cut.timestamp, skipped_ms: command.skipped_ms });
         for advance in &cut.logs {
             let log = self.logs.entry(advance.log).or_default();

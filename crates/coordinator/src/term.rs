@@ -3,6 +3,7 @@
 mod voters;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,6 +22,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::Coordinator;
 use crate::leader::Leader;
+use crate::lost_times::{find_last_ambiguous_time, find_lead_change};
 use crate::metadata_draft::ChangeRequest;
 use crate::stage_planning::{PlanRequest, list_ddl_requests};
 use crate::state::{Command, RequestStatus};
@@ -52,8 +54,10 @@ impl LeaderTerm {
     pub(crate) fn new(coordinator: Arc<Coordinator>, term: Term) -> Self {
         let state = coordinator.state.read();
         let mut leader = Leader::new(&coordinator.config, &state, coordinator.get_now_ms());
-        // No voter is removed before a cut has recorded their number, and none is added before a cut has counted it.
-        leader.coordinator_count = coordinator.machine.get_group().get_status().voters.len();
+        // The voters do not change before a cut has recorded their number.
+        if state.metadata.coordinator_count == 0 {
+            leader.coordinator_count = coordinator.machine.get_group().get_status().voters.len();
+        }
         leader.coordinator_addresses.clone_from(&coordinator.addresses);
         let broadcast_metadata = Mutex::new(state.metadata.clone());
         drop(state);
@@ -212,7 +216,11 @@ impl LeaderTerm {
         );
         let epoch = Some(self.get_epoch());
         let results_version = (state.lineage.get_epoch() != epoch).then(tidemark_runtime::format_results_version);
-        let command = Command { epoch, results_version, ..leader.build_command(&state, wall_clock_ms, now_ms) };
+        let mut command = Command { epoch, results_version, ..leader.build_command(&state, wall_clock_ms, now_ms) };
+        command.timeline_lead_ms = find_lead_change(&state, command.cut.timestamp, wall_clock_ms);
+        if state.lineage.get_epoch() != epoch && !self.coordinator.has_seen_release.load(Ordering::Relaxed) {
+            command.last_ambiguous_time = find_last_ambiguous_time(&state, command.cut.timestamp, wall_clock_ms);
+        }
         // Once in the log, an invalid command would stop every coordinator at every start.
         state.check_command(&command).expect("the leader builds only valid commands");
         if leader.has_plan_requests() {
@@ -237,9 +245,10 @@ impl LeaderTerm {
     }
 
     /// Plans the partitioned views that `operations` create or change, within half the time until their `deadline`.
-    async fn plan_changed_views(&self, operations: &[CatalogOp], deadline: Timestamp) {
+    /// Returns whether it has finished. The view in progress is still planned and recorded, for a later call.
+    async fn plan_changed_views(self: &Arc<Self>, operations: &[CatalogOp], deadline: Timestamp) -> bool {
         if operations.is_empty() {
-            return;
+            return true;
         }
         let (metadata, last_cut) = {
             let state = self.coordinator.state.read();
@@ -247,12 +256,23 @@ impl LeaderTerm {
         };
         let planning = async {
             let is_partitioned_view = |kind: &_| self.leader.lock().is_partitioned_view(&metadata, kind);
-            for request in list_ddl_requests(&metadata, operations, &is_partitioned_view) {
-                self.plan_view(request).await;
+            let mut requests = list_ddl_requests(&metadata, operations, &is_partitioned_view);
+            self.leader.lock().remove_planned_requests(&mut requests);
+            let Some(first) = requests.first() else { return };
+            // The previous call may still be planning this one.
+            drop(self.coordinator.planner.acquire_thread(first).await);
+            self.leader.lock().remove_planned_requests(&mut requests);
+            for request in requests {
+                let (thread, term) = (self.coordinator.planner.acquire_thread(&request).await, self.clone());
+                let plan_and_record = async move {
+                    let result = term.coordinator.planner.plan_on_thread(request, thread.clone()).await;
+                    term.update_leader(|leader, now_ms| leader.record_plan(result, now_ms));
+                };
+                tidemark_runtime::spawn(plan_and_record).await.ok();
             }
         };
         let timeout_ms = MAX_PLANNING_WAIT_MS.min(deadline.saturating_sub(last_cut) / 2);
-        tokio::time::timeout(Duration::from_millis(timeout_ms), planning).await.ok();
+        tokio::time::timeout(Duration::from_millis(timeout_ms), planning).await.is_ok()
     }
 
     async fn publish_cuts(&self) -> anyhow::Result<()> {
@@ -289,7 +309,7 @@ impl LeaderTerm {
     }
 
     /// Answers `request`, or returns `None` if the term ends first.
-    pub(crate) async fn handle_request(&self, request: ControlRequest) -> Option<ControlResponse> {
+    pub(crate) async fn handle_request(self: &Arc<Self>, request: ControlRequest) -> Option<ControlResponse> {
         let state = &self.coordinator.state;
         match request {
             ControlRequest::Register { request_id, registration } => {
@@ -317,13 +337,15 @@ impl LeaderTerm {
                 let name = client.call(()).await.map(|health| health.name);
                 Some(ControlResponse::Probed(name.map_err(|error| error.to_string())))
             }
-            ControlRequest::ReportLostCut { request_id, name, seen, is_registered } => {
+            ControlRequest::ReportLostCut { name, seen, is_registered } => {
                 // If the registered process accepts this history, the sender has another directory, such as a clone's.
                 if !is_registered && self.wait_until_following_or_down(&name).await? {
                     let message = format!("a second process of \"{name}\" has seen the cut {seen} of another history");
                     tracing::warn!("{message}");
                     return Some(ControlResponse::Changed(Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message))));
                 }
+                // The worker may have exited during that wait, so the report must not need a second request.
+                let request_id = RequestId::new(rand::random(), state.read().get_oracle_value().timestamp);
                 self.change_metadata(request_id, ChangeRequest::RecordLostCut { name, seen }).await
             }
             ControlRequest::Commit(decision) => self.commit_transaction(decision).await,
@@ -332,6 +354,9 @@ impl LeaderTerm {
             }
             ControlRequest::FetchWriteLimits(usage) => {
                 Some(ControlResponse::WriteLimits(self.leader.lock().record_write_usage(&usage)))
+            }
+            ControlRequest::PlanStages(operations) => {
+                Some(ControlResponse::StagesPlanned(self.plan_changed_views(&operations, Timestamp::MAX).await))
             }
             ControlRequest::FetchViewStatistics => {
                 let leader = self.leader.lock();
@@ -396,7 +421,7 @@ impl LeaderTerm {
         self.wait_for_response(|published| is_past(published).then_some(ControlResponse::Changed(Ok(published)))).await
     }
 
-    async fn commit_transaction(&self, decision: CommitDecision) -> Option<ControlResponse> {
+    async fn commit_transaction(self: &Arc<Self>, decision: CommitDecision) -> Option<ControlResponse> {
         let id = decision.id;
         self.plan_changed_views(&decision.dependencies.operations, id.deadline).await;
         self.update_leader(|leader, now_ms| leader.submit_decision(decision, now_ms));

@@ -1,10 +1,14 @@
-//! Reports the sizes of the tables and the free memory, from which the coordinator places logs and paces snapshots.
+//! Reports the sizes of the tables and the free memory and disk space, from which the coordinator places logs and paces
+//! snapshots.
 
+use std::path::Path;
 use std::time::Duration;
 
 use tidemark_protocol::control::Report;
 use tidemark_protocol::load::{SAMPLE_INTERVAL, collect_sizes};
+use tidemark_runtime::fs::measure_free_bytes;
 use tidemark_runtime::process::read_resident_bytes;
+use tidemark_runtime::task::spawn_blocking;
 use tokio::time::Instant;
 
 use crate::worker::WorkerContext;
@@ -42,6 +46,18 @@ pub(crate) async fn report_loads(context: &WorkerContext) {
         let free_bytes = context.memory_grants.get_free_bytes().upsert_bytes as u64;
         context.control.send_report(Report::Loads { loads: Vec::new(), free_bytes });
         context.control.send_report(Report::Sizes(collect_sizes(&context.host.list_statuses())));
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+    }
+}
+
+/// Reports the free space for `log_directory`, which can be a mount point or not exist yet. Runs as long as the node does.
+pub(crate) async fn report_disk_space(context: &WorkerContext, log_directory: &Path) {
+    loop {
+        let directory = log_directory.to_owned();
+        let measurement = spawn_blocking(move || directory.ancestors().take(2).find_map(measure_free_bytes));
+        if let Ok(Some(free_bytes)) = measurement.await {
+            context.control.send_report(Report::FreeDiskBytes(free_bytes));
+        }
         tokio::time::sleep(SAMPLE_INTERVAL).await;
     }
 }

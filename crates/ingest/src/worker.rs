@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use crate::Config;
 use crate::closed_replicas::follow_closed_replicas;
 use crate::frontiers::FrontierReporter;
-use crate::load::report_loads;
+use crate::load::{report_disk_space, report_loads};
 use crate::memory_grants::MemoryGrants;
 use crate::replica::{ReplicaHandle, RowPeaks, is_memory_failure};
 use crate::sequential_recovery::{RecoveryState, SequentialRecovery};
@@ -132,6 +132,7 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         () = context.frontiers.follow_publications() => Ok(()),
         () = context.memory_grants.exchange_grants(&node.network) => Ok(()),
         () = report_loads(&context) => Ok(()),
+        () = report_disk_space(&context, &worker.log_directory) => Ok(()),
         () = follow_closed_replicas(context.host.get_history_client()) => Ok(()),
         result = worker.follow_metadata(storage_failure_receiver) => result,
         superseded = worker.raft.wait_until_superseded() => Err(superseded.into()),

@@ -166,6 +166,8 @@ pub enum Report {
     Sizes(BTreeMap<PartitionId, PartitionSize>),
     /// The recent percentage of the time in which each partition of a view had input to process, unless that is low.
     Utilizations(BTreeMap<PartitionId, u8>),
+    /// The free space of the file system that holds an ingest worker's logs.
+    FreeDiskBytes(u64),
 }
 
 /// A starting node's description of itself.
@@ -257,8 +259,6 @@ pub enum ControlRequest {
     },
     /// Records that an ingest worker refuses the leader's history. It alone is answered in any epoch.
     ReportLostCut {
-        /// Identifies the request among its retries.
-        request_id: RequestId,
         /// The worker's name.
         name: String,
         /// The timestamp of the cut.
@@ -302,6 +302,8 @@ pub enum ControlRequest {
         /// The new version.
         version: u32,
     },
+    /// Plans the stages that these operations will need, for at most a second. It changes nothing.
+    PlanStages(Vec<CatalogOp>),
 }
 
 /// The answer to a [`ControlRequest`].
@@ -330,6 +332,8 @@ pub enum ControlResponse {
     Probed(Result<String, String>),
     /// The limits of the requesting node.
     WriteLimits(WriteLimits),
+    /// Whether a further [`ControlRequest::PlanStages`] would plan nothing more.
+    StagesPlanned(bool),
 }
 
 /// The leader's view of a deployment.

@@ -16,6 +16,8 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 use tidemark_repr::{Timestamp, planted};
 
+use crate::get_cut_upper;
+
 /// Every node receives the list after each election. One that misses more [cannot check](Lineage::can_check) the leader.
 const MAX_EPOCHS: usize = 1024;
 
@@ -25,6 +27,9 @@ struct Epoch {
     #[serde(default)]
     first_cut: Option<Timestamp>,
     last_cut: Timestamp,
+    /// The first and the last time that a history which was rolled back before this epoch can have used too.
+    #[serde(default)]
+    ambiguous_times: Option<(Timestamp, Timestamp)>,
 }
 
 /// The latest epochs of one history of cuts. This is an on-disk format.
@@ -115,6 +120,18 @@ impl Lineage {
         (timestamp + 1 < next_cut).then_some(previous.last_cut)
     }
 
+    /// Records that a lost history can have used the times through `last_time`. The last epoch must have no cut yet.
+    pub fn record_ambiguous_times(&mut self, last_time: Timestamp) {
+        let epoch = self.epochs.back_mut().expect("an epoch has been entered");
+        epoch.ambiguous_times = Some((get_cut_upper(epoch.last_cut), last_time));
+    }
+
+    /// Returns whether `timestamp` can also be a position in a history that a rollback of all directories has lost.
+    pub fn is_ambiguous(&self, timestamp: Timestamp) -> bool {
+        let mut intervals = self.epochs.iter().filter_map(|epoch| epoch.ambiguous_times);
+        intervals.any(|(first_time, last_time)| (first_time..=last_time).contains(&timestamp))
+    }
+
     /// Lists the identifiers of the retained epochs at whose end `timestamp` is closed, oldest first.
     pub fn list_closing_epochs(&self, timestamp: Timestamp) -> impl Iterator<Item = u64> {
         self.epochs.range(self.epochs.partition_point(|epoch| epoch.last_cut + 1 < timestamp)..).map(|epoch| epoch.id)
@@ -146,7 +163,7 @@ impl Lineage {
         if self.get_epoch() == Some(id) {
             return;
         }
-        self.epochs.push_back(Epoch { id, first_cut: None, last_cut: self.get_last_cut() });
+        self.epochs.push_back(Epoch { id, first_cut: None, last_cut: self.get_last_cut(), ambiguous_times: None });
         if self.epochs.len() > MAX_EPOCHS {
             self.epochs.pop_front();
             self.discarded_count += 1;
@@ -189,6 +206,9 @@ impl Lineage {
         }
         if order == Ordering::Greater {
             self.clone_from(offered);
+        } else if let Some(epoch) = offered.get_epoch() {
+            // A leader that resumes its term waits until the witnesses have stored this cut, even if it changes nothing.
+            self.raise_last_cut(epoch, offered.get_last_cut());
         }
         Ok(order != Ordering::Less)
     }
@@ -219,6 +239,19 @@ mod tests {
             histories.push((lineage, cuts));
         }
         histories
+    }
+
+    #[test]
+    fn a_lineage_of_the_same_epoch_raises_the_last_cut() {
+        let mut earlier = Lineage::default();
+        earlier.enter_epoch(1);
+        earlier.record_cut(0, 10).unwrap();
+        let (mut own, mut later) = (earlier.clone(), earlier.clone());
+        later.record_cut(10, 20).unwrap();
+        for offered in [later, earlier] {
+            assert!(own.adopt_lineage(&offered).unwrap());
+            assert_eq!(own.get_last_cut(), 20);
+        }
     }
 
     #[test]

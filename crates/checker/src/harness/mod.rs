@@ -156,6 +156,9 @@ impl Run {
             if !matches!(fault.kind, FaultKind::NoFault | FaultKind::Repartition | FaultKind::Restore) {
                 self.workload.record_fault();
             }
+            if matches!(fault.kind, FaultKind::ClockForward | FaultKind::ClockBackward) {
+                self.workload.record_clock_fault();
+            }
             self.log_event(format_args!("{fault:?} on {}", self.cluster.topology.get_node_name(node)))?;
             let random = StdRng::from_rng(&mut self.random);
             let injector = Injector {

@@ -59,6 +59,8 @@ struct Recorder {
     has_bulk_feed: AtomicBool,
     /// Set until the first fault, if the cluster is free of overload.
     expects_no_errors: AtomicBool,
+    /// Whether the wall clock of a coordinator has jumped.
+    has_clock_fault: AtomicBool,
     /// Suspends the sessions that write or run DDL.
     is_idle: AtomicBool,
     is_ddl_suspended: AtomicBool,
@@ -122,6 +124,7 @@ impl Workload {
             is_stopping: AtomicBool::new(false),
             has_bulk_feed: AtomicBool::new(true),
             expects_no_errors: AtomicBool::new(options.is_free_of_overload),
+            has_clock_fault: AtomicBool::new(false),
             is_idle: AtomicBool::new(false),
             is_ddl_suspended: AtomicBool::new(false),
             next_id: AtomicI64::new(1),
@@ -143,6 +146,11 @@ impl Workload {
     /// Accepts the documented errors of faults from now on.
     pub fn record_fault(&self) {
         self.recorder.expects_no_errors.store(false, Ordering::Relaxed);
+    }
+
+    /// Accepts the documented errors of a timeline that is ahead of a wall clock from now on.
+    pub fn record_clock_fault(&self) {
+        self.recorder.has_clock_fault.store(true, Ordering::Relaxed);
     }
 
     /// Returns whether `relation` is a materialized view that can have several partitions.

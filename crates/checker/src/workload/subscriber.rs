@@ -66,7 +66,12 @@ impl Session {
         let may_be_in_gap = !uses_progress
             && Relation::TEMPORAL.contains(&relation)
             && resumed_at.is_some_and(|progress| self.is_in_outage(progress - 1));
+        // The resume point stays, so a later attempt continues from its token.
+        let may_be_ambiguous =
+            !statement.contains("RESUME AFTER") && self.recorder.has_clock_fault.load(Ordering::Relaxed);
         match &result {
+            Err(failure) if may_be_ambiguous && failure.code == "72000" && failure.message.contains("is ambiguous") => {
+            }
             Err(failure)
                 if may_be_in_gap && failure.code == "72000" && failure.message.contains("published nothing") => {}
             Err(failure) if failure.code == "72000" => {

@@ -320,11 +320,24 @@ impl ControlClient {
         gate: Option<&CommitGate>,
     ) -> SqlResult<Timestamp> {
         Self::check_ddl_size(&operations)?;
+        self.wait_for_stages(&operations).await;
         self.change_metadata(gate, |request_id| ControlRequest::ExecuteDdl {
             request_id,
             operations: operations.clone(),
         })
         .await
+    }
+
+    /// Waits until the leader has planned the views that `operations` create with `PARTITIONS`, which may not fit into one.
+    /// After [`REQUEST_TIMEOUT`] or an error, they start with one partition and are split later.
+    pub(crate) async fn wait_for_stages(&self, operations: &[CatalogOp]) {
+        if !operations.iter().any(requires_partitions) {
+            return;
+        }
+        let request = ControlRequest::PlanStages(operations.to_vec());
+        let poll_leader =
+            async { while let Ok(ControlResponse::StagesPlanned(false)) = self.call_leader(&request).await {} };
+        tokio::time::timeout(REQUEST_TIMEOUT, Box::pin(poll_leader)).await.ok();
     }
 
     /// Fails with 54000 if `operations` are too large for one transaction.
@@ -491,6 +504,16 @@ impl ControlClient {
             let addresses = self.get_coordinator_addresses().get_current().join(", ");
             RpcError::Disconnected(format!("no answer from {addresses} within {REQUEST_TIMEOUT:?}: {last_failure}"))
         })
+    }
+}
+
+fn requires_partitions(operation: &CatalogOp) -> bool {
+    match operation {
+        CatalogOp::CreateItem { kind, .. } => {
+            matches!(&**kind, tidemark_catalog::ItemKind::MaterializedView(view) if view.partition_count > Some(1))
+        }
+        CatalogOp::CreateWithId { operation, .. } => requires_partitions(operation),
+        _ => false,
     }
 }
 

@@ -50,6 +50,7 @@ enum ReportKey {
     Archives,
     RoundTrips,
     RemovalFailure,
+    FreeDiskBytes,
     Lookups,
     CopyCapacity,
     Loads,
@@ -77,6 +78,7 @@ impl ReportKey {
             Report::Archives { .. } => Self::Archives,
             Report::RoundTrips(_) => Self::RoundTrips,
             Report::RemovalFailure(_) => Self::RemovalFailure,
+            Report::FreeDiskBytes(_) => Self::FreeDiskBytes,
         }
     }
 }

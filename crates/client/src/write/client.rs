@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::Metadata;
 use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp};
@@ -14,7 +14,7 @@ use tidemark_protocol::write::{
 };
 use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{LogId, LogPosition, PartitionId, SqlError, SqlState, Timestamp};
-use tidemark_runtime::timing::{OPERATION_TIMEOUT, RETRY_INTERVAL};
+use tidemark_runtime::timing::{CALL_TIMEOUT, OPERATION_TIMEOUT, RETRY_INTERVAL};
 use tidemark_runtime::{Network, RpcPool, Service};
 use tidemark_timeline::TransactionId;
 use tokio::sync::oneshot;
@@ -121,6 +121,7 @@ impl WriteClient {
             // A cut records the outcome of a transaction only for its logs.
             let last_log = parts.keys().next_back().copied().unwrap_or(Metadata::DEFAULT_LOG);
             parts.entry(last_log).or_default();
+            self.workers.control.wait_for_stages(&dependencies.operations).await;
             Box::pin(self.request_missing_logs(last_log, &metadata)).await?;
         }
         let Some(content) = content else {
@@ -252,9 +253,10 @@ impl WriteClient {
         CommitOptions { is_blind, is_scheduled, .. }: CommitOptions,
         expiry: Instant,
     ) -> Result<Timestamp, AttemptError> {
-        let prepares = try_join_all(parts.iter().map(|part| prepare_part(part, id, is_blind, expiry))).await;
-        let abort_prepares = || parts.iter().for_each(|part| part.route.abort_prepare(id));
-        let prepares = prepares.inspect_err(|_| abort_prepares())?;
+        let prepares = match try_join_all(parts.iter().map(|part| prepare_part(part, id, is_blind, expiry))).await {
+            Ok(prepares) => prepares,
+            Err(error) => return Err(abort_prepares(parts, id, error, expiry).await),
+        };
         let writes = parts.iter().flat_map(|part| &part.request.writes);
         let mut tables: Vec<_> = writes.map(|writes| writes.partition.collection).collect();
         tables.sort_unstable();
@@ -262,16 +264,28 @@ impl WriteClient {
         let decision = CommitDecision { id, is_scheduled, prepares, tables, dependencies: dependencies.clone() };
         match self.workers.control.commit_transaction(decision).await {
             CommitOutcome::Committed(timestamp) => Ok(timestamp),
-            CommitOutcome::Expired => Err(AttemptError::Expired),
+            CommitOutcome::Expired => Err(abort_prepares(parts, id, AttemptError::Expired, expiry).await),
             CommitOutcome::Refused(timestamp) => {
-                abort_prepares();
-                Err(AttemptError::Refused(timestamp))
+                Err(abort_prepares(parts, id, AttemptError::Refused(timestamp), expiry).await)
             }
             CommitOutcome::Unknown => {
                 Err(AttemptError::Failed(CommitError::Unknown("the coordinator did not report its decision".into())))
             }
         }
     }
+}
+
+/// Releases the prepares of the attempt `id`, which has ended with `error` and can never commit. Returns `error`.
+async fn abort_prepares(parts: &[Part], id: TransactionId, error: AttemptError, expiry: Instant) -> AttemptError {
+    if matches!(error, AttemptError::Failed(_)) {
+        for route in parts.iter().map(|part| part.route.clone()) {
+            tidemark_runtime::spawn(async move { route.abort_prepare(id, Instant::now() + CALL_TIMEOUT).await });
+        }
+    } else {
+        // The next attempt would conflict with a prepare that a log still has, also after its deadline.
+        join_all(parts.iter().map(|part| part.route.abort_prepare(id, expiry))).await;
+    }
+    error
 }
 
 async fn commit_in_one_log(part: &Part, id: TransactionId, expiry: Instant) -> Result<Timestamp, AttemptError> {

@@ -153,12 +153,9 @@ impl LogRoute {
         unanswered.latest_term.map_or(Delivery::Undelivered, |_| Delivery::Unknown)
     }
 
-    /// Releases the prepare `id` in the background. If that fails, the prepare's deadline does it.
-    pub fn abort_prepare(self: &Arc<Self>, id: TransactionId) {
-        let (route, expiry) = (self.clone(), Instant::now() + CALL_TIMEOUT);
-        tidemark_runtime::spawn(
-            async move { route.deliver_operation(|_| WriteOperation::Abort(id), None, expiry).await },
-        );
+    /// Releases the prepare `id`, also for later leaders. If that fails until `expiry`, the prepare's deadline does it.
+    pub async fn abort_prepare(&self, id: TransactionId, expiry: Instant) {
+        self.deliver_operation(|_| WriteOperation::Abort(id), None, expiry).await;
     }
 }
 

@@ -1,4 +1,4 @@
-//! Raft with joint consensus, the rejoin, the oracle and the witnesses, while voters are removed and return.
+//! Raft with joint consensus, the rejoin, the oracle and the witnesses, while voters are removed and return, or one is added.
 //!
 //! A request with its response is one step, and so are an election, a rejoin and a publication. Any process can stop taking
 //! steps, which covers crashes, pauses and partitions. Incarnations are the indexes of the processes. The witnesses are one
@@ -22,6 +22,8 @@ pub enum Rule {
     CaughtUpRegisters,
     /// A publication needs the witnesses.
     Witnesses,
+    /// A voter that is being removed does not campaign. Only the search of an addition has a removal that needs this.
+    RemainingCandidates,
 }
 
 /// The bounds of one search.
@@ -35,6 +37,8 @@ pub struct Model {
     restart_count: u8,
     /// Whether the remaining voters can all return to a copy from just after the removal.
     has_total_rollback: bool,
+    /// Whether the memberships are the [`ADDITION_STAGES`].
+    is_addition: bool,
     pub omitted: Option<Rule>,
 }
 
@@ -45,6 +49,7 @@ pub fn list_models() -> Vec<Model> {
         duplicate_count: 1,
         restart_count: 0,
         has_total_rollback: false,
+        is_addition: false,
         omitted: None,
     };
     let rollback = Model { duplicate_count: 0, has_total_rollback: true, ..three };
@@ -57,6 +62,9 @@ pub fn list_models() -> Vec<Model> {
             .map(|omitted| Model { omitted, ..restart }),
     );
     models.extend([Model { node_count: 5, election_count: 0, ..three }, three]);
+    let addition = Model { node_count: 4, election_count: 1, is_addition: true, ..three };
+    models.push(Model { omitted: Some(Rule::RemainingCandidates), ..addition });
+    models.extend([Model { election_count: 0, restart_count: 1, ..addition }, addition]);
     models
 }
 
@@ -65,6 +73,11 @@ const MAX_NODES: usize = 5;
 const REMOVED_STAGE: u8 = 2;
 const LEARNER_STAGE: u8 = 3;
 const LAST_STAGE: u8 = 5;
+/// The voter sets while a fourth node is added: three vote, it learns, joint, all vote, it is counted, joint, one is removed.
+const ADDITION_STAGES: [[u8; 2]; 7] =
+    [[0b111; 2], [0b111; 2], [0b111, 0b1111], [0b1111; 2], [0b1111; 2], [0b1111, 0b1011], [0b1011; 2]];
+const ADDED_LEARNER_STAGE: u8 = 1;
+const COUNTED_STAGE: u8 = 4;
 
 /// The term of an entry, and the stage of the membership from there on.
 type Entry = (u8, u8);
@@ -92,6 +105,8 @@ struct Process {
     promotion: Promotion,
     /// Whether its register has the one value that is published.
     has_value: bool,
+    /// Whether its register knows that the added node is counted.
+    has_count: bool,
 }
 
 impl Process {
@@ -119,6 +134,8 @@ struct State {
     /// The longest log that has been acknowledged, which the witnesses have.
     acknowledged: Vec<Entry>,
     is_published: bool,
+    /// Whether the entry that counts the added node is committed.
+    is_counted: bool,
     has_written: bool,
     is_rolled_back: bool,
     election_count: u8,
@@ -170,6 +187,7 @@ impl State {
     fn start_process(&mut self, Process { node, term, log, .. }: Process) -> usize {
         let mut process =
             Process { node, term, log, is_running: true, has_value: self.is_published, ..Process::default() };
+        process.has_count = self.is_counted;
         process.accepted[node] = Some(self.processes.len() as u8);
         self.processes.push(process);
         self.processes.len() - 1
@@ -192,10 +210,25 @@ impl Model {
 
     fn list_voter_sets(&self, stage: u8) -> [u8; 2] {
         match stage {
+            _ if self.is_addition => ADDITION_STAGES[usize::from(stage)],
             0 | LAST_STAGE => [self.get_all_nodes(); 2],
             REMOVED_STAGE | LEARNER_STAGE => [self.get_remaining_nodes(); 2],
             _ => [self.get_all_nodes(), self.get_remaining_nodes()],
         }
+    }
+
+    /// Returns the voters and the learners.
+    fn get_replicated_nodes(&self, stage: u8) -> u8 {
+        let [left, right] = self.list_voter_sets(stage);
+        if stage == self.get_learner_stage() { self.get_all_nodes() } else { left | right }
+    }
+
+    fn get_learner_stage(&self) -> u8 {
+        if self.is_addition { ADDED_LEARNER_STAGE } else { LEARNER_STAGE }
+    }
+
+    fn get_last_stage(&self) -> u8 {
+        if self.is_addition { ADDITION_STAGES.len() as u8 - 1 } else { LAST_STAGE }
     }
 
     fn is_quorum(&self, stage: u8, nodes: u8) -> bool {
@@ -210,12 +243,9 @@ impl Model {
         let reports = reporters.iter().map(|index| &state.processes[*index]).chain([&disk]);
         let (term, latest) =
             (reports.clone().map(|report| report.term).max()?, reports.max_by_key(|report| report.get_position())?);
-        let awaits_all = match latest.get_stage() {
-            REMOVED_STAGE => false,
-            LEARNER_STAGE => self.has_rule(Rule::AwaitedLearners),
-            _ => self.has_rule(Rule::AwaitedVoters),
-        };
-        let awaited = if awaits_all { self.get_all_nodes() } else { self.get_remaining_nodes() };
+        let stage = latest.get_stage();
+        let rule = if stage == self.get_learner_stage() { Rule::AwaitedLearners } else { Rule::AwaitedVoters };
+        let awaited = if self.has_rule(rule) { self.get_replicated_nodes(stage) } else { self.get_remaining_nodes() };
         if awaited & !(nodes | own_node) != 0 {
             return None;
         }
@@ -235,7 +265,10 @@ impl Model {
         let highest_term = voters.iter().map(|voter| state.processes[*voter].term).max()?;
         let term = (highest_term / MAX_NODES as u8 + 1) * MAX_NODES as u8 + process.node as u8;
         let grants_vote = |voter: &Process| process.get_position() >= voter.get_position().max(voter.floor);
-        if !self.is_quorum(process.get_stage(), nodes)
+        let [earlier, later] = self.list_voter_sets(process.get_stage());
+        let candidates = if self.has_rule(Rule::RemainingCandidates) { later } else { earlier | later };
+        if self.is_addition && candidates & 1 << process.node == 0
+            || !self.is_quorum(process.get_stage(), nodes)
             || !voters.iter().all(|voter| grants_vote(&state.processes[*voter]))
         {
             return None;
@@ -253,7 +286,7 @@ impl Model {
 
     fn replicate_log(&self, state: &State, leader: usize, follower: usize) -> Result<Option<State>, Violation> {
         let (sender, receiver) = (&state.processes[leader], &state.processes[follower]);
-        let is_removed = sender.get_stage() == REMOVED_STAGE && self.get_remaining_nodes() & 1 << receiver.node == 0;
+        let is_removed = self.get_replicated_nodes(sender.get_stage()) & 1 << receiver.node == 0;
         let mut next = state.clone();
         if is_removed
             || !receiver.is_running
@@ -272,6 +305,7 @@ impl Model {
         next.processes[leader].holders = Some(if is_committed { self.get_all_nodes() } else { holders });
         if is_committed && sender.log.starts_with(&state.acknowledged) {
             next.acknowledged.clone_from(&sender.log);
+            next.is_counted = self.is_addition && sender.get_stage() >= COUNTED_STAGE;
         } else if is_committed && !state.acknowledged.starts_with(&sender.log) {
             // The witnesses stop the deployment, which only a rollback of several disks excuses.
             let is_refused = state.is_rolled_back && self.has_rule(Rule::Witnesses);
@@ -318,7 +352,7 @@ impl Model {
         if !state.has_written {
             append_entry(State { has_written: true, ..state.clone() }, stage);
         }
-        if stage == LEARNER_STAGE
+        if stage == self.get_learner_stage()
             && process.promotion == Promotion::Unprepared
             && self.has_rule(Rule::SharedIncarnations)
         {
@@ -332,7 +366,7 @@ impl Model {
                 next.processes[leader].promotion = Promotion::Published;
                 successors.push(next);
             }
-        } else if stage < LAST_STAGE {
+        } else if stage < self.get_last_stage() {
             append_entry(state.clone(), stage + 1);
         }
         Ok(successors)
@@ -343,7 +377,12 @@ impl Model {
             self.list_voter_sets(state.processes[*index].get_stage()).iter().all(|voters| nodes & !voters == 0)
         };
         let is_caught_up = |index: &usize| state.processes[*index].get_position() >= state.processes[*index].floor;
-        2 * group.len() > self.node_count
+        // A client keeps the earlier count until a register or the metadata tells it the new one.
+        let has_earlier_majority = self.is_addition
+            && group.len() > 1
+            && group.iter().all(|index| state.processes[*index].node < 3 && !state.processes[*index].has_count);
+        let has_majority = 2 * group.len() > self.node_count && (!self.is_addition || state.is_counted);
+        (has_earlier_majority || has_majority)
             && (group.iter().all(is_caught_up) || !self.has_rule(Rule::CaughtUpRegisters))
             && state.is_in_agreement(group)
             && (group.iter().all(has_all_as_voters) || !self.has_rule(Rule::FencedRegisters))
@@ -372,7 +411,10 @@ impl Model {
             if self.is_oracle_quorum(state, group, *nodes) {
                 if !state.is_published {
                     let mut next = State { is_published: true, ..state.clone() };
-                    group.iter().for_each(|index| next.processes[*index].has_value = true);
+                    for index in group {
+                        next.processes[*index].has_value = true;
+                        next.processes[*index].has_count |= state.is_counted && group.len() > 2;
+                    }
                     successors.push(next);
                 } else if !group.iter().any(|index| state.processes[*index].has_value) {
                     return Err("a stale read");
@@ -398,7 +440,8 @@ impl Model {
 
     /// Starts with all nodes as voters, of which the first leads.
     pub fn check_model(&self) -> (usize, Option<Violation>) {
-        let mut initial = State::default();
+        // The entry that counts an added node serves as the write.
+        let mut initial = State { has_written: self.is_addition, ..State::default() };
         for node in 0..self.node_count {
             initial.start_process(Process { node, ..Process::default() });
             (0..node).for_each(|peer| _ = initial.connect_processes(node, peer));

@@ -21,6 +21,7 @@ use super::cancelled_read::{ReadCancelled, catch_cancelled_read};
 use super::commit_merging::merge_empty_requests;
 use super::{SnapshotData, Types, to_term};
 use crate::GroupId;
+use crate::readmission::is_being_removed;
 use crate::replica::Replica;
 use crate::transport::{Request, Response};
 use crate::wal::READ_BATCH_BYTES;
@@ -95,6 +96,9 @@ impl Peer {
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         if is_pre_vote && !self.replica.liveness.lock().may_campaign(Instant::now()) {
             return Err(Unreachable::from_string("the leader was heard within the election timeout").into());
+        }
+        if is_being_removed(&self.replica) {
+            return Err(Unreachable::from_string("a voter that is being removed does not campaign").into());
         }
         self.replica.check_floor(&request).map_err(|error| Unreachable::new(&error))?;
         match self.send_request(Request::Vote { request, is_pre_vote }).await? {

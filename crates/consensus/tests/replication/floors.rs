@@ -17,6 +17,19 @@ async fn the_entries_of_a_member_whose_write_blocks_are_copied_before_an_electio
     assert_election_after_disk_fault(|cluster, node| block_syncs(&cluster.get_directory(node))).await;
 }
 
+#[tokio::test]
+async fn a_leader_whose_write_blocks_hands_over() {
+    let cluster = Cluster::start(3).await;
+    let mut committed = cluster.commit_entries(1).await;
+    let term = cluster.wait_for_leader().await;
+    let marker_path = block_syncs(&cluster.get_directory(term.leader.0));
+    let _append = cluster.groups[&term.leader.0].append(term, "unsynced".into());
+    wait_until("another leader", || cluster.find_leading_term().is_some_and(|next| next.leader != term.leader)).await;
+    committed.extend(cluster.commit_entries(5).await);
+    fs::remove_file(marker_path).unwrap();
+    cluster.assert_replicated(&committed).await;
+}
+
 /// `inject_fault` stops the writes of the floor's holder until the path that it returns is removed.
 async fn assert_election_after_disk_fault(inject_fault: fn(&Cluster, u32) -> PathBuf) {
     let mut cluster = Cluster::new(3);

@@ -9,7 +9,7 @@ use tidemark_repr::{LogPosition, NodeId};
 use crate::cluster::{Cluster, wait_until};
 
 async fn register_snapshot(group: &Group, position: LogPosition, contents: &[u8]) {
-    let mut file = group.create_snapshot_file().unwrap();
+    let mut file = group.create_snapshot_file().await.unwrap();
     file.write_all(contents).unwrap();
     group.register_snapshot(position, file).await.unwrap();
 }
@@ -119,6 +119,6 @@ async fn failed_registration_leaves_no_data_file() {
     let cluster = Cluster::start(1).await;
     let (group, position) = (&cluster.groups[&1], cluster.commit_entries(1).await[0].0);
     fs::create_dir(cluster.get_directory(1).join("snapshot.manifest")).unwrap();
-    assert!(group.register_snapshot(position, group.create_snapshot_file().unwrap()).await.is_err());
+    assert!(group.register_snapshot(position, group.create_snapshot_file().await.unwrap()).await.is_err());
     assert_eq!(cluster.list_files(1, "snapshot").len() + cluster.list_files(1, "tmp").len(), 0);
 }

@@ -32,6 +32,8 @@ const MAX_MISSED_HEARTBEAT_COUNT: u32 = 3;
 const WAIT_REPORT_TIMEOUT_MS: u64 = 2_000;
 /// A table is forgotten after this long without a report.
 const IDLE_TIMEOUT_MS: u64 = 10_000;
+/// A cause no longer counts once its progress has been unknown for this long. A pause or a quick rebuild keeps the limit.
+const OUTAGE_TIMEOUT_MS: u64 = 15_000;
 /// A minute of cuts at the default tick.
 const MAX_CUT_COUNT: usize = 6_000;
 
@@ -141,6 +143,8 @@ pub(crate) struct Backpressure {
     catalog_version: Option<u64>,
     /// The recent cuts with the times of their commits. Timestamps can jump, so they do not measure delays.
     cuts: VecDeque<(Timestamp, u64)>,
+    /// Since when the progress of a cause is unknown.
+    outage_starts_ms: BTreeMap<CollectionId, u64>,
 }
 
 impl Backpressure {
@@ -189,11 +193,19 @@ impl Backpressure {
             !table.writers.is_empty()
         });
         if self.tables.is_empty() {
+            self.outage_starts_ms.clear();
             return;
         }
         self.track_views(&reports.metadata.catalog);
         let known_causes = self.list_causes();
         let views = measure_progress(&mut self.views, &known_causes, &self.cuts, reports);
+        let unmeasured = known_causes.into_iter().filter(|id| !views.contains_key(id));
+        self.outage_starts_ms =
+            unmeasured.map(|id| (id, self.outage_starts_ms.get(&id).copied().unwrap_or(now_ms))).collect();
+        let may_return = |id| {
+            !reports.is_stopped(id)
+                && self.outage_starts_ms.get(&id).is_none_or(|start_ms| now_ms < start_ms + OUTAGE_TIMEOUT_MS)
+        };
         let get_write_rate = |id| {
             let writers = self.tables.get(&id).into_iter().flat_map(|table| table.writers.values());
             writers.map(|writer| writer.get_write_rate(now_ms)).sum()
@@ -201,8 +213,7 @@ impl Backpressure {
         let mut causes = find_causes(&views, get_write_rate, START_INTERVAL_COUNT * interval_ms);
         for (id, table) in &mut self.tables {
             let was_throttled = table.throttle.get_limit().is_some();
-            let is_cause =
-                |id: CollectionId| views.get(&id).map_or_else(|| !reports.is_stopped(id), |view| !view.has_regressed);
+            let is_cause = |id: CollectionId| views.get(&id).map_or_else(|| may_return(id), |view| !view.has_regressed);
             table.causes.retain(|view| was_throttled && is_cause(*view));
             table.causes.extend(causes.remove(id).unwrap_or_default());
             let get_severity = |id: &CollectionId| {

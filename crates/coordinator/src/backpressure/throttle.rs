@@ -9,7 +9,8 @@
 //!
 //! Writers that wait can add many seconds of work in the moment after a limit ends. So **missing progress never ends a
 //! limit**. It stays while the views cannot be measured, and rises while they stall or achieve only a fraction of their
-//! healthy rate. It ends once the writers no longer use it, or once the delay has proved independent of the rate.
+//! healthy rate. It ends once the writers no longer use it, or once the delay has proved independent of the rate. The
+//! caller removes it once it has too few causes.
 
 use std::collections::VecDeque;
 

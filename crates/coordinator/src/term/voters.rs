@@ -19,7 +19,7 @@ impl LeaderTerm {
             let now = Instant::now();
             (coordinator.state.read().get_oracle_value(), now)
         };
-        let (mut sample, mut published_after) = (take_sample(), None);
+        let (mut sample, mut published_after, mut is_adding) = (take_sample(), None, false);
         loop {
             tokio::time::sleep(MAINTENANCE_INTERVAL).await;
             let metadata = coordinator.state.read().metadata.clone();
@@ -44,13 +44,24 @@ impl LeaderTerm {
                 dead_members,
             };
             let published = self.progress.borrow().unwrap_or_default();
-            // A sole voter publishes nothing once it has a second member, and has no peer whose register could be stale.
+            // A sole voter has no peer whose register could be stale.
             if published > sample.0 || observations.voters.len() == 1 {
                 published_after = Some(std::mem::replace(&mut sample, take_sample()).1);
             }
-            group.set_voters(VoterChoice { term: self.term, voters: observations.choose_voters(), published_after });
-            if published.metadata_version >= counted_at.1 && observations.should_add_member() {
+            let (mut voters, candidate) = (observations.choose_voters(), observations.get_candidate());
+            let was_adding = is_adding;
+            is_adding = published.metadata_version >= counted_at.1 && observations.should_add_member();
+            voters.extend(is_adding.then_some(candidate));
+            if is_adding && !was_adding {
                 tracing::info!(index = member_count, "adding a coordinator");
+            }
+            group.set_voters(VoterChoice {
+                term: self.term,
+                previous_voters: observations.voters,
+                voters,
+                published_after,
+            });
+            if group.list_stable_voters().contains(&candidate) {
                 self.leader.lock().coordinator_count = member_count + 1;
             }
         }

@@ -58,3 +58,57 @@ fn a_worker_gets_no_replica_while_it_keeps_failing() {
     harness.send_report(added, Report::RemovalFailure(false));
     assert_eq!(harness.run_with_confirmations(20), 6);
 }
+
+#[test]
+fn a_worker_with_a_full_disk_gets_no_new_log() {
+    let (mut harness, _) = start_with_log();
+    let [full, healthy] = ["d", "e"].map(|name| harness.register_node(name, Role::Ingest));
+    harness.send_report(full, Report::FreeDiskBytes(1 << 20));
+    harness.execute_ddl("CREATE TABLE scans (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 7");
+    let [full_count, healthy_count] = harness.count_replicas([full, healthy]);
+    assert!(full_count == 0 && healthy_count > 0, "the workers have {full_count} and {healthy_count} replicas");
+}
+
+#[test]
+fn no_log_moves_to_a_disk_without_space_for_two_checkpoints() {
+    let (mut harness, founders) = start_with_log();
+    harness.execute_ddl("CREATE TABLE scans (id int PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 3");
+    harness.execute_ddl("CREATE TABLE docks (id int PRIMARY KEY)");
+    harness.initialize_logs();
+    let metadata = harness.state.metadata.clone();
+    let partitions = metadata.catalog.list_collections().flat_map(|item| metadata.list_partitions(item.id));
+    let size = tidemark_protocol::load::PartitionSize { live_bytes: 20 << 20, ..Default::default() };
+    harness.send_report(founders[0], Report::Sizes(partitions.map(|partition| (partition, size)).collect()));
+    let [small, healthy] = ["d", "e"].map(|name| harness.register_node(name, Role::Ingest));
+    harness.send_report(small, Report::FreeDiskBytes(40 << 20));
+    harness.run_with_confirmations(40);
+    assert_eq!(harness.count_replicas([small, healthy]), [0, 3]);
+    harness.send_report(small, Report::FreeDiskBytes(400 << 20));
+    harness.run_with_confirmations(10);
+    assert_eq!(harness.count_replicas([small]), [2]);
+}
+
+#[test]
+fn moves_to_a_worker_whose_replicas_fail_become_rare() {
+    let (mut harness, _) = start_with_eight_logs();
+    let (failing, mut move_count) = (harness.register_node("d", Role::Ingest), 0);
+    for _ in 0..1_500 {
+        harness.run_for(100);
+        let logs = harness.state.metadata.logs.clone();
+        let Some((&log, _)) = logs.iter().find(|(_, log)| log.replicas.contains(&failing)) else { continue };
+        let status = LogStatus {
+            log,
+            recoverable_timestamp: 0,
+            is_leader: false,
+            confirmed_version: None,
+            awaited_peers: Vec::new(),
+            has_failed: true,
+        };
+        harness.send_report(failing, Report::LogStatus(status));
+        harness.run_for(7_000);
+        harness.run_with_confirmations(1);
+        move_count += 1;
+        assert!(move_count <= 2, "move {move_count} has started after {} ms", harness.now_ms);
+    }
+    assert_eq!(move_count, 2);
+}

@@ -151,6 +151,18 @@ fn an_unrecoverable_member_does_not_block_the_drain_of_another() {
 }
 
 #[test]
+fn a_member_without_history_does_not_block_the_drain_of_another() {
+    let (mut harness, [_, b, c], through) = start_with_unrecoverable_member();
+    let spare = harness.register_node("d", Role::Ingest);
+    harness.copying.extend([c]);
+    harness.run_for(600);
+    assert_eq!(harness.try_drain("a"), None);
+    harness.report_status(spare, through, None);
+    harness.report_status(b, through, Some(harness.get_log().membership_version));
+    assert_eq!(harness.get_log().retiring, []);
+}
+
+#[test]
 fn only_the_member_that_blocks_a_retirement_is_drained_during_it() {
     for lacks_history in [false, true] {
         let (mut harness, [a, b, c], through) = start_with_unrecoverable_member();

@@ -11,6 +11,7 @@ mod replacements;
 mod requests;
 mod retirement;
 mod running_time;
+mod throttles;
 mod versions;
 mod witnesses;
 mod worker_memory;

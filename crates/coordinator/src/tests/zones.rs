@@ -147,3 +147,41 @@ fn no_zone_has_most_witnesses() {
         assert_eq!(String::from_iter(witnesses.iter().map(|name| &name[..1])), expected);
     }
 }
+
+#[test]
+fn the_zones_of_a_sole_replica_and_of_the_peers_of_a_dead_member_are_indispensable() {
+    let mut harness = Harness::new();
+    harness.register_in_zones("abc", Role::Ingest);
+    harness.register_in_zones("a", Role::Compute);
+    harness.create_constant_views(1);
+    let list_zones = |harness: &Harness, group: &str| {
+        let zones = harness.state.metadata.list_indispensable_zones().into_iter();
+        String::from_iter(zones.filter(|(name, _)| name == group).map(|(_, zone)| zone))
+    };
+    assert_eq!(["cluster-main", "log-0"].map(|group| list_zones(&harness, group)), ["a", ""]);
+    harness.silence_zone("b");
+    harness.run_for(3000);
+    assert_eq!(["log-0", "witnesses"].map(|group| list_zones(&harness, group)), ["ac"; 2]);
+}
+
+#[test]
+fn a_returned_zone_is_awaited_until_it_has_its_logs() {
+    let mut harness = Harness::new();
+    harness.register_in_zones("abcab", Role::Ingest);
+    harness.initialize_logs();
+    let returning = harness.state.metadata.find_node("c-ingest-2").unwrap().id;
+    harness.silence_zone("c");
+    harness.run_with_complete_logs(15);
+    harness.silent.clear();
+    // A member that still copies the history delays the move.
+    harness.copying.insert(harness.state.metadata.logs[&LogId(0)].replicas[0]);
+    harness.run_with_complete_logs(2);
+    let list_awaited = |harness: &Harness| {
+        let metadata = &harness.state.metadata;
+        Vec::from_iter(metadata.nodes.keys().copied().filter(|node| metadata.find_log_awaiting_zone(*node).is_some()))
+    };
+    assert_eq!(list_awaited(&harness), [returning]);
+    harness.copying.clear();
+    harness.run_with_complete_logs(5);
+    assert_eq!(list_awaited(&harness), []);
+}

@@ -17,6 +17,7 @@ use tidemark_repr::{ClusterId, CollectionId, NodeId};
 use tidemark_timeline::{Compaction, Lane};
 
 pub(crate) use workers::ClusterWorkers;
+pub use workers::count_awaited_replicas;
 
 use crate::generations::{Repartition, Review, get_newest};
 use crate::loads::{Period, ViewLoads};

@@ -4,10 +4,31 @@ use std::collections::BTreeSet;
 
 use tidemark_catalog::metadata::{Metadata, NodeDescriptor, Role};
 use tidemark_catalog::{Cluster, MaterializedView};
-use tidemark_repr::{ClusterId, NodeId};
-use tidemark_timeline::Lane;
+use tidemark_repr::{ClusterId, NodeId, PartitionId};
+use tidemark_timeline::{FrontierSummary, Lane};
 
-use crate::placement::is_eligible;
+use crate::placement::{is_eligible, is_up};
+
+/// Counts the running ranges of views that lack a replica, or a second zone, which `node` could provide. The restart of
+/// another worker can stop such a range. The reconciler may take long to place them, or wait for memory.
+pub fn count_awaited_replicas(metadata: &Metadata, summary: &FrontierSummary, node: NodeId) -> usize {
+    let mut awaited_count = 0;
+    for cluster in metadata.catalog.list_clusters() {
+        let workers = ClusterWorkers::new(metadata, cluster);
+        let is_awaited = |(partition, replicas): &(PartitionId, &[NodeId])| {
+            let live = Vec::from_iter(replicas.iter().copied().filter(|replica| is_up(metadata, *replica)));
+            let adds_zone = workers.lacks_zone(metadata, &live) && metadata.count_zone_peers(&live, node) == 0;
+            !live.contains(&node)
+                && (live.len() < workers.replica_count || adds_zone)
+                && metadata.has_hydrated_replica(summary, *partition)
+        };
+        let is_local = |view: &MaterializedView| view.cluster == cluster.id && workers.nodes.contains(&node);
+        let views = metadata.catalog.list_items().filter(|item| item.as_materialized_view().is_some_and(is_local));
+        let partitions = views.flat_map(|view| metadata.list_partitions(view.id));
+        awaited_count += partitions.map(|id| (id, metadata.get_replicas(id))).filter(is_awaited).count();
+    }
+    awaited_count
+}
 
 /// The eligible workers of one cluster.
 pub(crate) struct ClusterWorkers {

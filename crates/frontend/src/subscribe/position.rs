@@ -3,7 +3,8 @@
 //! After a backup, the original and a restored deployment use the same timestamps for different contents. So a
 //! timestamp alone is a position only in a deployment that was never restored. An upgrade and a rollback of all data
 //! directories also change the contents of past times, and the lineage of the cuts reveals the upgrade. It reveals the
-//! rollback only if the timeline has skipped the lost times. A [token](super::ResumeToken) has neither limit.
+//! rollback only by the wall clock, as times that the timeline has skipped or may have repeated. A
+//! [token](super::ResumeToken) has neither limit.
 
 use std::time::Duration;
 
@@ -66,6 +67,13 @@ pub fn check_resume_time(
     if is_other_build && !is_table_projection {
         let message = format!("timestamp {as_of} precedes an upgrade that can have changed the result of the query");
         return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message).with_hint("Subscribe with a snapshot."));
+    }
+    if plan.resume_after.is_none() && lineage.is_ambiguous(as_of) {
+        let message = format!(
+            "timestamp {as_of} is ambiguous: all coordinators restarted before it while the timeline was ahead of their clock"
+        );
+        return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, message)
+            .with_hint("Subscribe with a snapshot and RESUME TOKEN, and resume with RESUME AFTER."));
     }
     // The sequencer sends no progress row whose resume time is in a gap, except at `UP TO`. The epoch of a token covers that.
     if let Some(last_cut) = lineage.find_cut_before_gap(as_of).filter(|_| plan.resume_after.is_none()) {

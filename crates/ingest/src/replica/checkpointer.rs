@@ -120,7 +120,8 @@ impl Checkpointer {
             Some(_) => self.is_overdue = true,
             None => {}
         }
-        let is_empty = tables.iter().next().is_none();
+        // A stage can hold the rows of the first table, which the same transaction creates.
+        let is_empty = tables.iter().next().is_none() && state.stages.get_byte_size() == 0;
         if is_empty {
             // This includes what no table had counted: a bulk write that was still being applied at the drop.
             self.growth.dropped_bytes = self.policy.last_file_bytes + self.growth.byte_count;
@@ -192,7 +193,7 @@ async fn save_checkpoint(
     let start = Instant::now();
     let timestamp = checkpoint.header.state.get_timestamp();
     let position = checkpoint.header.state.get_position().context("no cut has named the log")?;
-    let mut file = context.group.create_snapshot_file()?;
+    let mut file = context.group.create_snapshot_file().await?;
     file.set_pause_ratio(PAUSE_RATIO);
     let compaction = context.worker.control.get_compaction();
     // The logs' reserve grows with the checkpoint, so history that no file has room for would otherwise stop writes.

@@ -206,6 +206,7 @@ fn feed_messages_keep_their_bytes() {
         },
         Report::CompleteHistories(vec![LogId(1)]),
         Report::RemovalFailure(true),
+        Report::FreeDiskBytes(8),
         Report::Capacity(NodeCapacity {
             core_mask: vec![1],
             max_millicores: 2,
@@ -268,6 +269,7 @@ fn control_messages_keep_their_bytes() {
         ControlRequest::FetchCuts { log: LogId(1), after: 2 },
         ControlRequest::Describe,
         ControlRequest::FetchViewStatistics,
+        ControlRequest::PlanStages(Vec::new()),
         ControlRequest::FetchWriteLimits(WriteUsage {
             node: NODE,
             sequence: 2,
@@ -275,7 +277,7 @@ fn control_messages_keep_their_bytes() {
             limits: [].into(),
         }),
         ControlRequest::AdvanceTimeline(1),
-        ControlRequest::ReportLostCut { request_id, name: "n".into(), seen: 2, is_registered: true },
+        ControlRequest::ReportLostCut { name: "n".into(), seen: 2, is_registered: true },
         ControlRequest::ProbeAddress("a".into()),
         ControlRequest::ResetWitnesses(RequestId::new(1, 2)),
         ControlRequest::ActivateVersion { request_id, version: 5 },
@@ -297,6 +299,7 @@ fn control_messages_keep_their_bytes() {
     };
     let responses = [
         ControlResponse::NotLeader,
+        ControlResponse::StagesPlanned(true),
         ControlResponse::Changed(Ok(VALUE)),
         ControlResponse::Changed(Err(build_error())),
         ControlResponse::Commit(CommitOutcome::Committed(1)),

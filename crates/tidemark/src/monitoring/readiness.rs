@@ -72,6 +72,9 @@ impl Monitor {
             require(replica.is_recoverable, &format!("log {log} cannot recover from this worker's disk yet"))?;
         }
         check_worker(control)?;
+        if let Some(log) = control.get_metadata().find_log_awaiting_zone(control.get_node_id()) {
+            return Err(format!("log {log} has yet to move to this zone; see tidemark.operations"));
+        }
         for LogReplicaStatus { log, has_complete_history, .. } in replicas {
             let reason = format!("log {log} is copying history from its other replicas, or waits for a transaction");
             require(has_complete_history, &reason)?;
@@ -92,6 +95,10 @@ fn check_worker(control: &ControlClient) -> Result<(), String> {
     let hydrating_count = hydrating.filter(|((id, _), _)| is_awaited(*id)).count();
     if hydrating_count > 0 {
         return Err(format!("{hydrating_count} replicas are hydrating"));
+    }
+    let awaited_count = tidemark_coordinator::count_awaited_replicas(&metadata, &summary, node);
+    if awaited_count > 0 {
+        return Err(format!("{awaited_count} replicas are not placed yet; see tidemark.operations"));
     }
     // The restart of another worker would stop the last replica of such a view.
     let stopped_replicas = lag::list_stopped_replicas(&control.get_metadata(), &summary);

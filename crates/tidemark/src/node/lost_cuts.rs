@@ -6,11 +6,11 @@ use super::lineage_file::wait_for_next_epoch;
 use futures::StreamExt;
 use tidemark_catalog::metadata::Role;
 use tidemark_client::ControlClient;
-use tidemark_protocol::control::{ControlRequest, ControlResponse, RequestId};
+use tidemark_protocol::control::{ControlRequest, ControlResponse};
 use tidemark_repr::planted;
 use tidemark_runtime::{KnownEpochs, Network, RpcClient, Service};
 use tidemark_timeline::Lineage;
-use tidemark_timeline::{LostCuts, get_closed_timestamp};
+use tidemark_timeline::LostCuts;
 use tokio::sync::watch;
 
 /// Covers an election, the node timeout and one cut. A worker whose report is lost repeats it after its restart.
@@ -32,18 +32,9 @@ pub async fn report_if_lost_cuts(
     // The worker follows no leader of this history, so it asks all coordinators.
     let calls = addresses.iter().map(async |address| {
         let client = RpcClient::<(Option<u64>, _), ControlResponse>::new(network, address, Service::Control);
-        // It does not know the leader's time either, which the response to an expired request states.
-        let mut created_at = 0;
-        loop {
-            let request_id = RequestId::new(rand::random(), created_at);
-            match client
-                .call((None, ControlRequest::ReportLostCut { request_id, name: name.into(), seen, is_registered }))
-                .await
-            {
-                Ok(ControlResponse::Expired { last_cut, .. }) => created_at = get_closed_timestamp(last_cut),
-                Ok(ControlResponse::Changed(_)) => break,
-                _ => tokio::time::sleep(tidemark_runtime::timing::RETRY_INTERVAL).await,
-            }
+        let build_request = || (None, ControlRequest::ReportLostCut { name: name.into(), seen, is_registered });
+        while !matches!(client.call(build_request()).await, Ok(ControlResponse::Changed(_))) {
+            tokio::time::sleep(tidemark_runtime::timing::RETRY_INTERVAL).await;
         }
     });
     tokio::time::timeout(REPORT_TIMEOUT, futures::stream::FuturesUnordered::from_iter(calls).next()).await.ok();

@@ -66,3 +66,28 @@ async fn one_coordinator_becomes_three() {
     deployment.kill_processes("coordinator-0").await;
     insert_and_check_items(&client, 22).await;
 }
+
+#[tokio::test]
+async fn three_coordinators_tolerate_a_failure_while_a_fourth_is_added() {
+    let mut deployment = Deployment::start(3, 1).await;
+    let (client, founders) = (deployment.connect("frontend-0").await, deployment.list_nodes("coordinator"));
+    deployment.append_coordinator_addresses(4).await;
+    for name in &founders {
+        restart_processes(&mut deployment, &[name], &[]).await;
+    }
+    deployment.wait_for_metric("coordinator-0", "\ntidemark_coordinator_voters 3").await;
+    insert_and_check_items(&client, 21).await;
+    // Without its witness the leader publishes nothing, so the added coordinator stays a learner.
+    deployment.send_signal("ingest-0", libc::SIGSTOP);
+    deployment.wait_for_metric("coordinator-0", "\ntidemark_awaited_witnesses 1").await;
+    deployment.start_process("coordinator-3", &[]).await;
+    deployment.wait_for_metric("coordinator-3", "\ntidemark_coordinator_voters 3").await;
+    deployment.kill_processes("coordinator-1").await;
+    deployment.send_signal("ingest-0", libc::SIGCONT);
+    insert_and_check_items(&client, 22).await;
+
+    deployment.start_process("coordinator-1", &[]).await;
+    deployment.wait_for_metric("coordinator-0", "\ntidemark_coordinator_voters 4").await;
+    deployment.wait_until_all_ready().await;
+    insert_and_check_items(&client, 23).await;
+}

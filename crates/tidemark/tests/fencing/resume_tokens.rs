@@ -90,3 +90,30 @@ async fn a_rollback_of_all_directories_invalidates_exactly_the_lost_tokens() {
     assert_refused(&client, &lost_token).await;
     assert_eq!(fetch_changes(&client, Some(&kept_token)).await.unwrap().0, [23]);
 }
+
+#[tokio::test]
+async fn a_lost_timestamp_is_refused_after_a_rollback_of_a_timeline_that_is_ahead() {
+    let mut deployment = Deployment::start(1, 1).await;
+    query_rows(&deployment.connect("frontend-0").await, "ALTER TABLE items SET (RETAIN HISTORY FOR '1h')").await;
+    std::fs::write(deployment.get_path("offset"), "3600000").unwrap();
+    let client = restart_with_copies(&mut deployment, "", ".old").await;
+    // The clock is corrected, and the timeline stays an hour ahead of it.
+    std::fs::write(deployment.get_path("offset"), "0").unwrap();
+    let kept_token = insert_and_fetch_token(&client, 21).await;
+    let kept_timestamp = query_integer(&client, "SELECT mz_now()").await;
+
+    let client = restart_with_copies(&mut deployment, "", ".old").await;
+    query_rows(&client, "INSERT INTO items VALUES (22)").await;
+    let lost_timestamp = query_integer(&client, "SELECT mz_now()").await;
+
+    let client = restart_with_copies(&mut deployment, ".old", "").await;
+    query_rows(&client, "INSERT INTO items VALUES (23)").await;
+    let format_resume =
+        |as_of: i64| format!("SUBSCRIBE items WITH (SNAPSHOT = false) AS OF {as_of} UP TO {}", as_of + 2);
+    let (state, message) = query_error(&client, &format_resume(lost_timestamp)).await;
+    assert!(state == "72000" && message.contains("is ambiguous"), "{state}: {message}");
+    query_rows(&client, &format_resume(kept_timestamp)).await;
+    let (ids, token) = fetch_changes(&client, Some(&kept_token)).await.unwrap();
+    assert_eq!(ids, [23]);
+    assert_eq!(fetch_changes(&client, Some(&token)).await.unwrap().0, [0; 0]);
+}

@@ -85,3 +85,33 @@ async fn a_statement_is_not_retried_after_its_client_has_gone() {
     wait_until_rows(&operator, "SELECT count(*) FROM pg_stat_activity", &["1"]).await;
     assert_eq!(query_integer(&operator, "SELECT count(*) FROM tallies").await, 0);
 }
+
+#[tokio::test]
+async fn a_commit_does_not_conflict_with_its_own_expired_attempt() {
+    let deployment = Deployment::start(1, 3).await;
+    let operator = deployment.connect("frontend-0").await;
+    query_rows(&operator, "CREATE TABLE events (id bigint PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 6").await;
+    let clients = join_all((0..16).map(|_| deployment.connect("frontend-0"))).await;
+    let (row_count, is_pausing) = (std::cell::Cell::new(0), std::cell::Cell::new(true));
+    let writers = clients.iter().map(async |client| {
+        while is_pausing.get() {
+            let first_id = row_count.replace(row_count.get() + 20);
+            let insert = format!("INSERT INTO events SELECT generate_series({first_id}, {first_id} + 19)");
+            query_rows(client, &format!("BEGIN; {insert}; COMMIT")).await;
+        }
+    });
+    let pause_workers = async {
+        for _ in 0..3 {
+            let expected_count = row_count.get() + 2_000;
+            wait_until(async || (row_count.get() > expected_count).then_some(()).ok_or("too few commits".into())).await;
+            let send_signal = |signal| ["ingest-1", "ingest-2"].map(|name| deployment.send_signal(name, signal));
+            send_signal(libc::SIGSTOP);
+            // The first attempt of a commit in several logs lasts 2 s.
+            tokio::time::sleep(Duration::from_millis(2_300)).await;
+            send_signal(libc::SIGCONT);
+        }
+        is_pausing.set(false);
+    };
+    tokio::join!(join_all(writers), pause_workers);
+    assert_eq!(query_integer(&operator, "SELECT count(*) FROM events").await, row_count.get());
+}

@@ -84,6 +84,35 @@ async fn a_worker_is_not_ready_while_a_view_has_stopped_only_there() {
     coordinator.wait_for_response("/metrics", 200, &format_series(0)).await;
 }
 
+#[tokio::test]
+async fn a_worker_is_not_ready_before_its_replicas_are_placed() {
+    let mut deployment = SecureDeployment::start().await;
+    let connection = deployment.connect(0).await;
+    for sql in [
+        "CREATE TABLE pages (id int PRIMARY KEY)",
+        "CREATE MATERIALIZED VIEW texts IN CLUSTER cluster_0 WITH (PARTITIONS = 1) AS
+            SELECT id, repeat(id::text, 5000) FROM pages",
+        "INSERT INTO pages SELECT generate_series(1000, 1199)",
+    ] {
+        connection.execute_sql(sql).await.unwrap();
+    }
+    let wait_for_count = async |source: &str| {
+        wait_until(async || {
+            let row_count = connection.query_integer(&format!("SELECT count(*) FROM {source}")).await.unwrap();
+            (row_count == 1).then_some(()).ok_or(format!("{source} has {row_count} rows"))
+        })
+        .await
+    };
+    wait_for_count("tidemark.view_statistics WHERE state_bytes > 4000000").await;
+    deployment.stop_node("compute-2").await;
+    wait_for_count("tidemark.placements WHERE name = 'texts'").await;
+    deployment.start_node("compute-2", &["--total-view-memory-limit-bytes=1000000"]);
+    wait_for_count("tidemark.operations WHERE waits_for = 'memory'").await;
+    deployment.get_http_client("compute-2").wait_for_response("/readyz", 503, "1 replicas are not placed").await;
+    connection.execute_sql("DROP MATERIALIZED VIEW texts").await.unwrap();
+    deployment.wait_until_all_ready().await;
+}
+
 /// Returns the index of the coordinator leader, or the output of `tidemark status` if it names none.
 fn fetch_leader_index(cluster: &TestCluster) -> Result<usize, String> {
     let output = cluster.run_tool(&["status"]);

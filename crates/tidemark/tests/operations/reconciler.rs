@@ -29,8 +29,12 @@ async fn a_replica_without_memory_is_reported_until_it_fits() {
     http.wait_for_response("/metrics", 200, "\ntidemark_unplaceable_replicas 2\n").await;
     let status = expect_success(cluster.run_tool(&["status"]));
     assert!(status.contains("Replicas that fit on no worker\n") && status.contains("waits for memory on"), "{status}");
+    let procedures = include_str!("../../../../docs/operations/procedures.md");
+    let documented_check = procedures.lines().find(|line| line.ends_with("-- 0 when done")).unwrap();
+    wait_until_rows(&client, documented_check, &["2"]).await;
 
     query_rows(&client, "DELETE FROM pages WHERE id > 1000").await;
     wait_until_rows(&client, &format!("{replicas} AND is_hydrated"), &["8"]).await;
     http.wait_for_response("/metrics", 200, "\ntidemark_unplaceable_replicas 0\n").await;
+    wait_until_rows(&client, documented_check, &["0"]).await;
 }

@@ -1,0 +1,11 @@
+# C638: `ZoneIndispensable` is silent about zones whose loss stops views or all writes
+
+**Found by** a test of the operator's procedures.
+
+**Cause.** The metric skipped ranges with one replica, and counted dead members as voters.
+
+**Fix.** It counts only nodes that are up, and every range of a view's current generation.
+
+**Cost.** A cluster with a replication factor of 1 in a deployment with several zones raises the alert for good. The manual defined it so already.
+
+**Test.** `the_zones_of_a_sole_replica_and_of_the_peers_of_a_dead_member_are_indispensable`.
