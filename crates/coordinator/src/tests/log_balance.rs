@@ -78,7 +78,8 @@ fn no_log_moves_to_a_disk_without_space_for_two_checkpoints() {
     let metadata = harness.state.metadata.clone();
     let partitions = metadata.catalog.list_collections().flat_map(|item| metadata.list_partitions(item.id));
     let size = tidemark_protocol::load::PartitionSize { live_bytes: 20 << 20, ..Default::default() };
-    harness.send_report(founders[0], Report::Sizes(partitions.map(|partition| (partition, size)).collect()));
+    let sizes = BTreeMap::from_iter(partitions.map(|partition| (partition, size)));
+    founders.into_iter().for_each(|node| harness.send_report(node, Report::Sizes(sizes.clone())));
     let [small, healthy] = ["d", "e"].map(|name| harness.register_node(name, Role::Ingest));
     harness.send_report(small, Report::FreeDiskBytes(40 << 20));
     harness.run_with_confirmations(40);
