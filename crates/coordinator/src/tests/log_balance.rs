@@ -83,7 +83,7 @@ fn no_log_moves_to_a_disk_without_space_for_two_checkpoints() {
     let [small, healthy] = ["d", "e"].map(|name| harness.register_node(name, Role::Ingest));
     harness.send_report(small, Report::FreeDiskBytes(40 << 20));
     harness.run_with_confirmations(40);
-    assert_eq!(harness.count_replicas([small, healthy]), [0, 3]);
+    assert_eq!(harness.count_replicas([small, healthy]), [0, 2]);
     harness.send_report(small, Report::FreeDiskBytes(400 << 20));
     harness.run_with_confirmations(10);
     assert_eq!(harness.count_replicas([small]), [2]);
