@@ -25,3 +25,4 @@ It now requires that of a majority and of the successor. Each of those has every
 
 **Tests.** `an_unrecoverable_member_does_not_block_the_drain_of_another`, `a_member_without_history_does_not_block_the_drain_of_another` and
 `only_the_member_that_blocks_a_retirement_is_drained_during_it`.
+The script of the second cause failed before the fix, and passed after it.

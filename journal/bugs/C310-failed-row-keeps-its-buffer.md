@@ -7,3 +7,4 @@
 **Fix.** The evaluator frees the buffer with the error. The buffer of a large row that succeeds is still kept.
 
 **Test.** `a_row_above_the_size_limit_leaves_no_buffer`.
+It was not run without the fix.

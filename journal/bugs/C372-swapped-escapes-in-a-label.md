@@ -9,3 +9,4 @@
 **Cost.** Each lookup of a metric scans its label values.
 
 **Test.** `every_backslash_keeps_its_position`.
+It was not run without the fix.

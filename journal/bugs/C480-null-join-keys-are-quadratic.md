@@ -10,3 +10,4 @@ The answer was right. The inner and full joins of views were checked, and are li
 **Fix.** Such a row is left out of the table, unless that part of the key has `nulls_equal`.
 
 **Test.** `rows_with_a_null_key_are_not_compared_with_each_other`.
+It was not run without the fix.

@@ -19,3 +19,6 @@ The [model](../decisions/coordinator-membership.md#model) checked that order bef
 **Cost.** An addition takes one more review of 100 ms. The added coordinator can be elected before it is counted, when other nodes do not know its address yet. They reach it on a detour then.
 
 **Tests.** `three_coordinators_tolerate_a_failure_while_a_fourth_is_added` and `no_voter_is_removed_before_the_added_one_is_counted`.
+The script and its control pass on the fixed build. The Rust tests were not run without the fix.
+
+Nine further runs killed the leader, a follower or the added coordinator within 50 ms of a change of the membership. Each kept serving, and ended with five voters.

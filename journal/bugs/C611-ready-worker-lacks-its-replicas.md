@@ -16,3 +16,4 @@ pauses between batches. An ingest worker is not ready while a log has yet to mov
 **Cost.** While a replica fits nowhere, the workers that lack it stay unready, and a rolling restart waits. A probe visits all views once.
 
 **Tests.** `a_worker_is_not_ready_before_its_replicas_are_placed` and `a_returned_zone_is_awaited_until_it_has_its_logs`.
+Its script and the control pass on the fixed build.

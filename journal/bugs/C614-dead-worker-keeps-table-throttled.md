@@ -11,3 +11,4 @@
 **Cost.** Writers are released during a rebuild of over 15 s, and the rebuilt views start another limit if they fall behind. A failover restarts the 15 s.
 
 **Test.** `a_limit_outlasts_a_pause_of_its_views_but_not_the_loss_of_their_worker_or_their_input`.
+The script and its control pass on the fixed build. The Rust tests were not run without the fix.

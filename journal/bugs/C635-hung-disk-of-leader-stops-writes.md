@@ -9,3 +9,4 @@
 **Cost.** One election after a stall of 2 s on the leader's disk. If all disks stall, no follower is ahead and the leader stays.
 
 **Test.** `a_leader_whose_write_blocks_hands_over`. No test blocks the creation of the file.
+The script and its control pass on the fixed build. The Rust tests were not run without the fix.

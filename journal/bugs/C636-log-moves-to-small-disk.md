@@ -10,3 +10,4 @@ to an error also gets no move for a minute, and twice as long after each further
 **Cost.** One more report. A repaired worker waits for the end of its backoff, unless it restarts. A failover forgets the backoff.
 
 **Tests.** `no_log_moves_to_a_disk_without_space_for_two_checkpoints` and `moves_to_a_worker_whose_replicas_fail_become_rare`.
+The script and its control pass on the fixed build. The Rust tests were not run without the fix.

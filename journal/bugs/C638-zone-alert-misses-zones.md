@@ -9,3 +9,4 @@
 **Cost.** A cluster with a replication factor of 1 in a deployment with several zones raises the alert for good. The manual defined it so already.
 
 **Test.** `the_zones_of_a_sole_replica_and_of_the_peers_of_a_dead_member_are_indispensable`.
+The script and its control pass on the fixed build. The Rust tests were not run without the fix.

@@ -16,3 +16,4 @@ old prepare, whose writes conflict with the reads of the new one.
 **What remains,** by reading: an abort can overtake a copy of its prepare that is still on a broken connection or waits for memory. That copy can then cause the same 40001 until its deadline.
 
 **Test.** `a_commit_does_not_conflict_with_its_own_expired_attempt` failed without the fix. It depends on a race to fail, but not to pass.
+Its script had no conflict in 6 pauses on the fixed build.

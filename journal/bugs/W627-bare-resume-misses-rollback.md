@@ -25,3 +25,4 @@ after a clock fault and only without a token. Three stored fields, and one byte 
 or if the lost history jumped ahead after the copy. Where the clock is behind the last cut, 60 s are marked. A copy of 86331099 has no lead, and counts as that case.
 
 **Tests.** `a_lost_timestamp_is_refused_after_a_rollback_of_a_timeline_that_is_ahead` failed without the fix. The module has its own.
+Its script and the control pass on the fixed build.
