@@ -10,4 +10,4 @@ A log without tables also counted every staged chunk as dropped, and rewrote the
 **Cost.** None measured. The readers of the new table wait for its load, as before.
 
 **Test.** `the_load_of_a_table_that_its_transaction_creates_is_a_bulk_write`.
-The script and its control pass on the fixed build. The Rust tests were not run without the fix.
+The script and its control pass on the fixed build. The Rust test failed without the fix.

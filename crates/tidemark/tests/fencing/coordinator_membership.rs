@@ -77,8 +77,10 @@ async fn three_coordinators_tolerate_a_failure_while_a_fourth_is_added() {
     }
     deployment.wait_for_metric("coordinator-0", "\ntidemark_coordinator_voters 3").await;
     insert_and_check_items(&client, 21).await;
-    // Without its witness the leader publishes nothing, so the added coordinator stays a learner.
+    // While DDL waits for the witness, the leader publishes nothing, so the added coordinator stays a learner.
+    let operator = deployment.connect("frontend-0").await;
     deployment.send_signal("ingest-0", libc::SIGSTOP);
+    tokio::spawn(async move { operator.batch_execute("CREATE SCHEMA unpublished").await.ok() });
     deployment.wait_for_metric("coordinator-0", "\ntidemark_awaited_witnesses 1").await;
     deployment.start_process("coordinator-3", &[]).await;
     deployment.wait_for_metric("coordinator-3", "\ntidemark_coordinator_voters 3").await;
