@@ -12,3 +12,4 @@
 
 **Test.** `a_view_depends_on_its_schema_and_on_the_keys_that_its_grouping_needs` (live_changes), and `dumps_of_random_schemas_load_with_the_same_rows`.
 The latter found that PostgreSQL needs the key for a whole row even if all of its columns are grouped, which the first fix missed.
+The end-to-end test fails on 86331099. The script and its control pass.

@@ -13,3 +13,4 @@
 **Cost.** A copy above four write buffers starts twice, as every streamed `INSERT ... SELECT` does.
 
 **Test.** `a_key_is_added_to_a_table_above_the_memory_of_a_query` (live_changes).
+The end-to-end test fails on 86331099. The script and its control pass.

@@ -16,3 +16,4 @@
 **Cost.** A scan of the catalog for each new key.
 
 **Test.** `primary_keys_have_names_that_are_unique_in_their_schema` (live_changes).
+The end-to-end test fails on 86331099. The script and its control pass.

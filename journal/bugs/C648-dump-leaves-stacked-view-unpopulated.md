@@ -11,3 +11,4 @@
 **Cost.** One row per relation in `pg_depend`.
 
 **Test.** `a_view_depends_on_its_schema_and_on_the_keys_that_its_grouping_needs` (live_changes), and `dumps_of_random_schemas_load_with_the_same_rows`.
+The end-to-end test fails on 86331099. The script and its control pass.

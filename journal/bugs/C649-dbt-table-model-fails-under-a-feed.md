@@ -17,3 +17,4 @@ order explains. Running the block again at its commit, because the client has se
 **Remainder.** Under a feed it still gives 40001 if it takes over 3.5 s, or follows another read of its transaction, as in a model with a contract.
 
 **Test.** `a_table_is_created_from_one_that_a_feed_writes` (live_changes).
+The end-to-end test fails on 86331099. The script and its control pass.

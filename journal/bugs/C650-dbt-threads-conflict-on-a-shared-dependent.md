@@ -14,3 +14,4 @@ conflict, up to 256 times. It still fails if the replaced view itself has change
 **Cost.** The dependent is hydrated once for each of the transactions, one after another.
 
 **Test.** `blocks_replace_different_views_below_one_materialized_view` (live_changes).
+The end-to-end test fails on 86331099. The script and its control pass.

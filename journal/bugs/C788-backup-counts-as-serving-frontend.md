@@ -11,3 +11,4 @@
 **Cost.** History is kept longer while the only running frontends drain beside a dead one.
 
 **Test.** `a_backup_does_not_end_an_outage_of_all_frontends` (coordinator).
+It fails without the fix. The script and its control pass.

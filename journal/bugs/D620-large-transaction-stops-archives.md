@@ -15,3 +15,4 @@ progress for 60 s count as failed writes, which raises `HistoryNotSaved`.
 
 **Test.** `a_large_timestamp_is_read_copied_and_uploaded_in_chunks` (dataplane) bounds each reply for a timestamp of 20 MB, from memory and from uploaded files.
 It uses the new message, so it does not compile without the fix. `failures_without_progress_count_as_a_stall` covers the alert's condition.
+The script and its control pass.

@@ -19,3 +19,4 @@ returns, the view runs again, or `drain --discard-history` removes the worker. R
 
 **Test.** `an_empty_disk_and_a_stale_one_do_not_prove_a_time_gone` (fencing). It first required the drain to wait, but a restarted worker can replay its log, from which the view
 computes the times again. It now requires that they stay readable.
+The end-to-end test fails on 86331099. The script and its control pass.

@@ -14,3 +14,4 @@ how long the holds wait for a copy. The comparison ends at the last change of th
 **Cost.** None with the defaults. With a `--resume-history` below 30 s, a drain can wait for the next copy of a table's archive.
 
 **Test.** `a_retiring_replica_stays_while_a_complete_copy_is_far_behind` (coordinator).
+It fails without the fix. The script and its control pass.

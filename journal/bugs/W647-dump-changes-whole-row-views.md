@@ -14,3 +14,4 @@ and the added columns get aliases that no name or `NATURAL` join matches. Other 
 **Cost.** `pg_get_viewdef` binds each view that has an input with added columns and mentions JSON or grouping.
 
 **Test.** `a_printed_query_has_the_plan_of_its_view` (sql) no longer exempts this case. `dumps_of_random_schemas_load_with_the_same_rows` loads dumps into both systems.
+The script and its control pass.
