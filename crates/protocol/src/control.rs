@@ -10,8 +10,8 @@ use tidemark_catalog::{CatalogDependencies, CatalogOp};
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, SqlResult, Timestamp};
 use tidemark_runtime::VersionRange;
 use tidemark_timeline::{
-    Compaction, Cut, CutHistory, FeedItem, FeedOrigin, FrontierReport, FrontierSummary, Hold, Lineage, LogHead,
-    OracleValue, Pace,
+    ChangeTracker, Compaction, Cut, CutHistory, FeedItem, FeedOrigin, FrontierReport, FrontierSummary, Hold, Lineage,
+    LogHead, OracleValue, Pace,
 };
 
 use crate::backpressure::{ThrottleDescription, WriteLimits, WriteUsage};
@@ -304,6 +304,8 @@ pub enum ControlRequest {
     },
     /// Plans the stages that these operations will need, for at most a second. It changes nothing.
     PlanStages(Vec<CatalogOp>),
+    /// Returns when each table last changed.
+    FetchLastChanges,
 }
 
 /// The answer to a [`ControlRequest`].
@@ -334,6 +336,8 @@ pub enum ControlResponse {
     WriteLimits(WriteLimits),
     /// Whether a further [`ControlRequest::PlanStages`] would plan nothing more.
     StagesPlanned(bool),
+    /// The last changes in the cuts that the leader's process has applied.
+    LastChanges(ChangeTracker),
 }
 
 /// The leader's view of a deployment.

@@ -2,6 +2,7 @@
 
 use tokio_postgres::Client;
 
+use crate::common::proxied_frontend::ProxiedFrontend;
 use crate::common::{Node, TestCluster, query_error, query_integer, query_rows, wait_until};
 
 /// Runs `statements`, and returns the worker of `cluster_0` too.
@@ -107,4 +108,21 @@ async fn the_timeout_of_a_streamed_read_names_the_view() {
     cluster.get_node(&workers[0]).send_signal(libc::SIGSTOP);
     let (state, message) = query_error(&client, "FETCH 2000 c").await;
     assert!(state == "57014" && message.contains("heavy_scans"), "{state}: {message}");
+}
+
+#[tokio::test]
+async fn a_new_frontend_knows_which_tables_of_a_lagging_view_are_unchanged() {
+    let (cluster, client, worker) = start_stacked_views().await;
+    make_views_lag(&client, &worker).await;
+    let count_rows = async |timeout: &str| {
+        let frontend = ProxiedFrontend::start(&cluster).await;
+        let (reader, connection) = tokio_postgres::connect(&frontend.url, tokio_postgres::NoTls).await.unwrap();
+        tokio::spawn(connection);
+        query_rows(&reader, &format!("SET statement_timeout = '{timeout}'")).await;
+        let result = reader.query_one("SELECT count(*) FROM heavy_scans", &[]).await;
+        result.map(|row| row.get::<_, i64>(0)).map_err(|error| error.code().unwrap().code().to_owned())
+    };
+    assert_eq!(count_rows("100s").await, Ok(2000));
+    query_rows(&client, "DELETE FROM scans WHERE id = 1").await;
+    assert_eq!(count_rows("1s").await, Err("57014".into()));
 }

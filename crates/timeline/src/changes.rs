@@ -1,10 +1,12 @@
 //! When each table last changed, according to the cuts that this node has received.
 //!
 //! Invariant: every cut in `(known_since, latest_cut]` was seen. A gap moves `known_since` forward, so
-//! a missed cut can only make a table look more recently changed than it is.
+//! a missed cut can only make a table look more recently changed than it is. The coordinators, which miss no cut
+//! while they run, have a tracker too, from which a frontend fills its gaps.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use tidemark_repr::{CollectionId, Timestamp};
 
 use crate::Cut;
@@ -13,13 +15,13 @@ use crate::Cut;
 const MAX_TABLE_COUNT: usize = 100_000;
 
 /// The last change of each table. A lagging view whose tables have not changed may answer from an earlier time.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ChangeTracker {
     known_since: Timestamp,
     latest_cut: Option<Timestamp>,
     /// The first time that the received cuts do not cover.
     upper: Timestamp,
-    last_changes: HashMap<CollectionId, Timestamp>,
+    last_changes: BTreeMap<CollectionId, Timestamp>,
 }
 
 impl ChangeTracker {
@@ -35,6 +37,24 @@ impl ChangeTracker {
         let tables = cut.logs.iter().flat_map(|advance| &advance.tables);
         self.last_changes.extend(tables.map(|table| (*table, cut.timestamp)));
         (self.latest_cut, self.upper) = (Some(cut.timestamp), cut.get_upper());
+    }
+
+    /// Returns the time after which no cut was missed.
+    pub fn get_known_since(&self) -> Timestamp {
+        self.known_since
+    }
+
+    /// Adds what `other` knows about the cuts before the known ones. Returns false if it has not reached those yet.
+    pub fn merge_earlier_changes(&mut self, other: &Self) -> bool {
+        let is_adjacent = other.latest_cut.is_some_and(|latest| latest >= self.known_since);
+        if is_adjacent && other.known_since < self.known_since {
+            self.known_since = other.known_since;
+            for (table, timestamp) in &other.last_changes {
+                let last_change = self.last_changes.entry(*table).or_default();
+                *last_change = (*last_change).max(*timestamp);
+            }
+        }
+        is_adjacent
     }
 
     /// Returns a time from which `tables` have the same contents through `timestamp`, if one is known.
@@ -83,6 +103,18 @@ mod tests {
         tracker.record_cut(&build_cut(10, 20, &[]));
         assert_eq!(tracker.find_unchanged_since(&[FIRST], 21), Some(10));
         assert_eq!(tracker.find_unchanged_since(&[FIRST], 22), None);
+    }
+
+    #[test]
+    fn only_a_tracker_that_has_seen_the_missed_cuts_fills_a_gap() {
+        let (mut tracker, mut other) = (ChangeTracker::default(), ChangeTracker::default());
+        tracker.record_cut(&build_cut(30, 40, &[SECOND]));
+        other.record_cut(&build_cut(10, 20, &[FIRST, SECOND]));
+        assert!(!tracker.merge_earlier_changes(&other));
+        assert_eq!(tracker.find_unchanged_since(&[FIRST], 41), Some(30));
+        other.record_cut(&build_cut(20, 30, &[]));
+        assert!(tracker.merge_earlier_changes(&other));
+        assert_eq!([FIRST, SECOND].map(|table| tracker.find_unchanged_since(&[table], 41)), [Some(20), Some(40)]);
     }
 
     #[test]

@@ -445,6 +445,14 @@ impl ControlClient {
         }
     }
 
+    /// Returns what the leader knows about the last change of each table.
+    pub async fn fetch_last_changes(&self) -> Result<tidemark_timeline::ChangeTracker, RpcError> {
+        match self.call_leader(&ControlRequest::FetchLastChanges).await? {
+            ControlResponse::LastChanges(changes) => Ok(changes),
+            response => Err(build_protocol_error(&response)),
+        }
+    }
+
     /// Reports this node's writes, and returns its limits.
     pub(crate) async fn fetch_write_limits(&self, usage: WriteUsage) -> Result<WriteLimits, RpcError> {
         match self.call_leader(&ControlRequest::FetchWriteLimits(usage)).await? {

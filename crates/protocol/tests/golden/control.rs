@@ -281,6 +281,7 @@ fn control_messages_keep_their_bytes() {
         ControlRequest::ProbeAddress("a".into()),
         ControlRequest::ResetWitnesses(RequestId::new(1, 2)),
         ControlRequest::ActivateVersion { request_id, version: 5 },
+        ControlRequest::FetchLastChanges,
     ];
     let nodes = vec![NodeDescription {
         id: NODE,
@@ -297,9 +298,12 @@ fn control_messages_keep_their_bytes() {
         metadata_version: 4,
         position: Some(POSITION),
     };
+    let mut changes = tidemark_timeline::ChangeTracker::default();
+    changes.record_cut(&Cut { previous: 1, timestamp: 3, metadata_version: 4, logs: vec![build_advance()] });
     let responses = [
         ControlResponse::NotLeader,
         ControlResponse::StagesPlanned(true),
+        ControlResponse::LastChanges(changes),
         ControlResponse::Changed(Ok(VALUE)),
         ControlResponse::Changed(Err(build_error())),
         ControlResponse::Commit(CommitOutcome::Committed(1)),

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 pub use self::prefetch::SessionPrefetch;
 pub(crate) use self::scan::ClusterScan;
-use futures::future::{BoxFuture, try_join, try_join_all};
+use futures::future::{BoxFuture, Fuse, FutureExt, try_join, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use tidemark_catalog::Catalog;
 use tidemark_catalog::metadata::Metadata;
@@ -366,12 +366,37 @@ fn select_misses<T>(peeks: Vec<T>, cached: &[Option<RowBatch>]) -> Vec<T> {
 }
 
 async fn follow_cuts(state: Weak<SourceState>, mut cuts: broadcast::Receiver<Arc<Cut>>) {
+    let mut gap_filling: Fuse<BoxFuture<'_, ()>> = Fuse::terminated();
     loop {
-        match (cuts.recv().await, state.upgrade()) {
-            (Ok(cut), Some(state)) => state.changes.write().record_cut(&cut),
+        let cut = tokio::select! {
+            biased;
+            cut = cuts.recv() => cut,
+            () = &mut gap_filling => continue,
+        };
+        match (cut, state.upgrade()) {
+            (Ok(cut), Some(current)) => {
+                let mut changes = current.changes.write();
+                let known_since = changes.get_known_since();
+                changes.record_cut(&cut);
+                if changes.get_known_since() > known_since {
+                    gap_filling = fill_gap(&state, current.control.clone()).boxed().fuse();
+                }
+            }
             (Err(broadcast::error::RecvError::Lagged(_)), Some(_)) => {}
             _ => return,
         }
+    }
+}
+
+/// Asks the leader for the changes in the cuts that this frontend has not received, until one answers.
+async fn fill_gap(state: &Weak<SourceState>, control: ControlClient) {
+    loop {
+        if let Ok(earlier) = control.fetch_last_changes().await
+            && state.upgrade().is_none_or(|state| state.changes.write().merge_earlier_changes(&earlier))
+        {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(MAX_CHECK_INTERVAL_MS)).await;
     }
 }
 
