@@ -10,7 +10,7 @@ IS_CONTROL = sys.argv[2:3] == ["--control"]
 
 def start_small_cluster(**options):
     """Starts a deployment with one ingest worker, one compute worker and one frontend."""
-    return Cluster(ingest_count=1, frontend_count=1, flags={"coordinator": ["--log-replicas=1"]}, **options)
+    return Cluster(ingest_count=1, frontend_count=1, **{"flags": {"coordinator": ["--log-replicas=1"]}, **options})
 
 
 def encode_message(tag, body=b""):

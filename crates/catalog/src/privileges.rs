@@ -155,11 +155,11 @@ impl Catalog {
         self.may_read_all_data(user) || self.may_read_inputs(user, id)
     }
 
-    /// Returns `item` in the current catalog, or the view that has replaced it and inherited its grants.
+    /// Returns `item` in the current catalog, or the relation that has replaced it and inherited its grants, under any name.
     fn find_successor<'a>(&'a self, item: &'a Item) -> Option<&'a Item> {
         let Some(current) = &self.current else { return Some(item) };
-        let successor = current.get_item(item.id).or_else(|| current.find_item(&item.name.schema, &item.name.item))?;
-        (successor.get_ordinal() == item.get_ordinal()).then_some(successor)
+        let find_by_ordinal = || current.list_items().find(|other| other.get_ordinal() == item.get_ordinal());
+        current.get_item(item.id).or_else(find_by_ordinal).map(AsRef::as_ref)
     }
 
     /// Fails with 42501 if the owner of `root`, or of a view below it, may not select from an input of that view, or if

@@ -164,3 +164,18 @@ fn an_upgrade_recovers_the_privileges_at_the_drop_of_a_former_input() {
         assert!(harness.state.metadata.catalog.plan_summary_upgrade().is_empty());
     }
 }
+
+#[test]
+fn an_upgrade_keeps_the_history_before_an_evicted_replacement() {
+    let (mut harness, _) = start_with_views(1, &[]);
+    harness.replay_earlier_ddl("CREATE MATERIALIZED VIEW docks WITH (RETAIN HISTORY FOR '1d') AS SELECT 1 AS id");
+    let replaced_at = harness.replay_earlier_ddl(&replace_docks("SELECT 2 AS id"));
+    let padding = "x".repeat(400_000);
+    for index in 0..14 {
+        harness.replay_earlier_ddl(&format!("CREATE OR REPLACE VIEW padding AS SELECT '{padding}{index}'::text"));
+    }
+    harness.run_idle(120_000);
+    assert!(harness.state.metadata.catalog.get_history_since() > replaced_at);
+    harness.run_upgrade();
+    assert!(harness.get_view("docks").get_columns_timestamp() < replaced_at);
+}

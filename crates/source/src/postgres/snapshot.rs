@@ -69,8 +69,7 @@ impl Snapshot {
             "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {}",
             escape_literal(name)
         );
-        let mut client = Client::connect(credentials).await?;
-        client.query_rows(&import_sql).await?;
+        let client = import_snapshot(credentials, &import_sql).await?;
         Ok(Self { client, position: Lsn::parse_text(position)?, import_sql, _exporter: exporter })
     }
 
@@ -157,13 +156,20 @@ fn split_table(item: &Arc<Item>, table: &TableDescription, page_count: usize) ->
     (0..page_count).step_by(PAGES_PER_RANGE).map(build_range).collect()
 }
 
+/// Returns a connection that has run `import_sql`.
+async fn import_snapshot(credentials: &Credentials, import_sql: &str) -> SqlResult<Client> {
+    let mut client = Client::connect(credentials).await?;
+    // If the exporting connection has ended, the upstream reports 22023, which would stop the source as an invalid value does.
+    client.query_rows(import_sql).await.map_err(|error| build_connection_error(&error.message))?;
+    Ok(client)
+}
+
 async fn read_ranges(
     credentials: Credentials,
     import_sql: String,
     ranges: Arc<Mutex<Vec<Range>>>,
 ) -> SourceResult<Changes> {
-    let (mut client, mut changes) = (Client::connect(&credentials).await?, Changes::default());
-    client.query_rows(&import_sql).await?;
+    let (mut client, mut changes) = (import_snapshot(&credentials, &import_sql).await?, Changes::default());
     loop {
         let Some(Range { sql, mut converter }) = ranges.lock().pop() else { return Ok(changes) };
         client.send_query(&sql).await?;

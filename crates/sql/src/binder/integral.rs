@@ -1,14 +1,24 @@
-//! Proves that a column of a plan has only integers, also if its type is `numeric`.
+//! Proves that a column of a plan has only integers, also if its type is `numeric`. An array is integral if its elements are.
 
 use std::collections::BTreeMap;
 
 use tidemark_catalog::Catalog;
-use tidemark_expr::{AggregateExpr, AggregateKind, Function, LocalId, RelationExpr, ScalarExpr, WindowExpr};
+use tidemark_expr::{
+    AggregateExpr, AggregateKind, Function, LocalId, OrderStatistic, RelationExpr, ScalarExpr, WindowExpr,
+};
 use tidemark_repr::{Datum, ScalarType};
 
 /// The functions whose result is an integer if all their arguments are.
 const INTEGRAL_FUNCTIONS: [&str; 16] =
     ["+", "-", "*", "%", "@", "abs", "mod", "div", "gcd", "lcm", "sign", "round", "trunc", "ceil", "ceiling", "floor"];
+
+/// The functions that select elements of their first argument, if that is an array.
+const SELECTING_FUNCTIONS: [&str; 2] = ["[]", "array_slice"];
+
+/// Returns the type of the elements of `scalar_type`, or `scalar_type` itself if it is no array.
+pub(super) fn get_base_type(scalar_type: ScalarType) -> ScalarType {
+    scalar_type.get_element_type().unwrap_or(scalar_type)
+}
 
 /// Returns true only if every value in the column `index` of `plan` is an integer or NULL.
 pub(super) fn is_integral_column(catalog: &Catalog, plan: &RelationExpr, index: usize) -> bool {
@@ -27,7 +37,7 @@ fn analyze_relation(catalog: &Catalog, plan: &RelationExpr, locals: &mut BTreeMa
     match plan {
         RelationExpr::Get { collection, .. } => {
             let stored = catalog.get_item(*collection).into_iter().flat_map(|item| item.get_columns());
-            columns.extend(stored.map(|column| column.scalar_type.is_integer()));
+            columns.extend(stored.map(|column| get_base_type(column.scalar_type).is_integer()));
         }
         RelationExpr::LocalGet { id, .. } => columns.extend(locals.get(id).into_iter().flatten()),
         RelationExpr::Values { rows, arity } => {
@@ -81,14 +91,16 @@ fn is_integral(expression: &ScalarExpr, columns: &[bool]) -> bool {
         ScalarExpr::Coalesce(operands) => are_integral(operands),
         ScalarExpr::Call { function, arguments } => match function {
             Function::Cast(cast) => {
-                cast.to.is_integer()
-                    || matches!(cast.to, ScalarType::Numeric(_)) && (cast.from.is_integer() || are_integral(arguments))
+                let [from, to] = [cast.from, cast.to].map(get_base_type);
+                to.is_integer()
+                    || matches!(to, ScalarType::Numeric(_)) && (from.is_integer() || are_integral(arguments))
             }
             Function::Builtin(builtin) => {
                 ["-> int2", "-> int4", "-> int8"].iter().any(|result| builtin.get_declaration().ends_with(result))
                     || INTEGRAL_FUNCTIONS.contains(&builtin.get_name()) && are_integral(arguments)
+                    || SELECTING_FUNCTIONS.contains(&builtin.get_name()) && are_integral(&arguments[..1])
             }
-            Function::NullIf | Function::Greatest | Function::Least => are_integral(arguments),
+            Function::NullIf | Function::Greatest | Function::Least | Function::MakeArray => are_integral(arguments),
             _ => false,
         },
         _ => false,
@@ -98,7 +110,11 @@ fn is_integral(expression: &ScalarExpr, columns: &[bool]) -> bool {
 fn is_integral_aggregate(aggregate: &AggregateExpr, columns: &[bool]) -> bool {
     match aggregate.function.kind {
         AggregateKind::Count | AggregateKind::BitAnd | AggregateKind::BitOr => true,
-        AggregateKind::Sum(_) | AggregateKind::Min | AggregateKind::Max => {
+        AggregateKind::Sum(_)
+        | AggregateKind::Min
+        | AggregateKind::Max
+        | AggregateKind::ArrayAgg
+        | AggregateKind::OrderedSet { statistic: OrderStatistic::DiscretePercentile | OrderStatistic::Mode, .. } => {
             is_integral(&aggregate.arguments[0], columns)
         }
         _ => false,

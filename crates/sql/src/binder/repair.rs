@@ -7,7 +7,7 @@ use tidemark_catalog::{
     Catalog, CatalogOp, InputItem, Item, ItemKind, MaterializedView, SYSTEM_SCHEMAS, Table, View, ViewEnvironment,
     ViewInput,
 };
-use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
+use tidemark_repr::{Column, SqlError, SqlResult, SqlState};
 
 use super::Binder;
 use super::alter_table::rewrite_checks;
@@ -15,7 +15,7 @@ use super::catalog_reader::CatalogReader;
 use super::dependents::{bind_for_analysis, keep_key};
 use super::schema_oids::{SchemaOids, recover_schema_oids};
 use super::upgrade::rebind_definition;
-use super::widening::{build_column_type_error, is_view_widening, keeps_integer_type};
+use super::widening::{build_column_type_error, has_become_numeric, is_view_widening, keeps_integer_type};
 use crate::ast::{Ddl, StatementKind};
 use crate::{BindContext, parse};
 
@@ -93,8 +93,7 @@ fn repair_columns(catalog: &Catalog, item: &Item, bound: &View) -> SqlResult<Vec
     // Only the corrected result type of a function distinguishes the others from their queries.
     for (index, column) in columns.iter_mut().enumerate().filter(|_| item.revision.number > 0) {
         let (stored, result) = (column.scalar_type, bound.columns[index].scalar_type);
-        let [stored_element, result_element] = [stored, result].map(|outer| outer.get_element_type().unwrap_or(outer));
-        let has_become_numeric = stored_element.is_integer() && matches!(result_element, ScalarType::Numeric(_));
+        let has_become_numeric = has_become_numeric(stored, result);
         if is_view_widening(stored, result) || (has_become_numeric && item.is_plain_view()) {
             column.scalar_type = result;
         } else if has_become_numeric && !keeps_integer_type(catalog, stored, result, &bound.plan, index) {

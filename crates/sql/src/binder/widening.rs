@@ -4,7 +4,7 @@ use tidemark_catalog::{Catalog, Item, View};
 use tidemark_expr::RelationExpr;
 use tidemark_repr::{Column, ScalarType, SqlError, SqlResult, SqlState};
 
-use super::integral::is_integral_column;
+use super::integral::{get_base_type, is_integral_column};
 
 /// Returns whether every value of `narrow` is a value of `wide` with the same encoding.
 pub fn is_widening(narrow: ScalarType, wide: ScalarType) -> bool {
@@ -39,7 +39,14 @@ pub(super) fn keeps_integer_type(
     plan: &RelationExpr,
     index: usize,
 ) -> bool {
-    stored.is_integer() && matches!(result, ScalarType::Numeric(_)) && is_integral_column(catalog, plan, index)
+    has_become_numeric(stored, result) && is_integral_column(catalog, plan, index)
+}
+
+/// Returns whether `stored` is an integer type and `result` is `numeric`, or both are arrays of those.
+pub(super) fn has_become_numeric(stored: ScalarType, result: ScalarType) -> bool {
+    stored.get_element_type().is_some() == result.get_element_type().is_some()
+        && get_base_type(stored).is_integer()
+        && matches!(get_base_type(result), ScalarType::Numeric(_))
 }
 
 /// Returns the columns of the view `item`, whose query binds to `old` in `before` and to `new` in `after`.

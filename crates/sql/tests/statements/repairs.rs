@@ -97,6 +97,11 @@ fn a_view_gets_the_identifier_of_its_renamed_schema_and_the_present_query_of_its
 fn a_view_that_has_missed_a_change_of_its_table_follows_it() {
     for (query, action) in [
         ("SELECT carrier, array_agg(carrier), sum(carrier) FROM shipments GROUP BY 1", "ALTER carrier TYPE bigint"),
+        (
+            "SELECT mode() WITHIN GROUP (ORDER BY total), array_agg(total) AS totals, (ARRAY[max(total), 1])[1] AS first
+             FROM (SELECT sum(carrier) AS total FROM shipments GROUP BY id) AS totals",
+            "ALTER carrier TYPE bigint",
+        ),
         ("SELECT id FROM shipments WHERE id NOT IN (SELECT carrier FROM shipments)", "ALTER carrier DROP NOT NULL"),
         ("SELECT to_jsonb(shipments) FROM shipments", "ADD dock int"),
     ] {

@@ -115,3 +115,17 @@ async fn money_has_the_currency_of_the_upstream() {
         .await;
     fixture.check_change("", "TABLE fares").await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn snapshots_commit_while_every_transaction_needs_another() {
+    let (fixture, session) = connect_to_encoding("EUC_JP", "CREATE TABLE signs (name text PRIMARY KEY)").await;
+    fixture.create_source().await;
+    let endless_inserts = r"DO $$ BEGIN LOOP
+        INSERT INTO signs VALUES (E'\xa2\xe2' || pg_current_xact_id()); PERFORM pg_sleep(0.005); COMMIT; END LOOP; END $$";
+    let client = fixture.cluster.connect(0).await;
+    tokio::select! {
+        result = session.batch_execute(endless_inserts) => panic!("the inserts have ended with {result:?}"),
+        () = wait_until_rows(&client, "SELECT count(*) > 100 FROM signs", &["t"]) => {}
+    }
+}

@@ -11,6 +11,7 @@ mod read_waits;
 mod reverted_changes;
 mod rows;
 mod schema_changes;
+mod snapshots;
 mod upstream;
 
 use tokio_postgres::Client;

@@ -37,6 +37,17 @@ async fn the_privileges_at_the_drop_of_a_former_input_decide() {
 }
 
 #[tokio::test]
+async fn a_revocation_covers_a_renamed_table_before_its_primary_key() {
+    let (cluster, operator) = start_with_statements(&[SCHEMA]).await;
+    let analyst = connect_with_search_path(&cluster, "analyst", "public").await;
+    let query = format!("TABLE report AS OF {}", commit_write(&analyst, &define_view("report", "scans")).await);
+    run_statements(&operator, &["ALTER TABLE scans ADD PRIMARY KEY (id)", "ALTER TABLE scans RENAME TO keyed"]).await;
+    assert_eq!(query_rows(&analyst, &query).await, ["1|0.1"]);
+    query_rows(&operator, "REVOKE SELECT ON keyed FROM analyst").await;
+    assert_eq!(query_error(&analyst, &query).await.0, "42501");
+}
+
+#[tokio::test]
 async fn a_revocation_covers_an_evicted_definition_until_the_next_grant() {
     let (cluster, operator) = start_with_statements(&[SCHEMA]).await;
     let analyst = connect_with_search_path(&cluster, "analyst", "public").await;
