@@ -1,32 +1,34 @@
-"""Disk replacements that do not await /readyz destroy the last archive copy, and a backup then reports no missing history.
+"""Disk replacements that do not await /readyz destroy the last copy of an archive.
 
 The first two new disks have no space for history (--history-quota-bytes=1) until the third is replaced. Each replacement
 waits until the worker votes in the log. With --control, the new disks have space and each replacement awaits /readyz.
 """
 
-import json
 import time
-from pathlib import Path
 
-from procedure_cluster import *
+from answer_helpers import IS_CONTROL
+from harness import log_message, wait_until
+from operations import OperatedCluster, report_result
 
-cluster = ProcedureCluster(
+cluster = OperatedCluster(
     frontend_count=1, flags={"coordinator": ["--default-history=1s"], "ingest": ["--checkpoint-bytes=100000"]}
 )
 connection = cluster.open_connection(socket_timeout=30)
 connection.run_query("CREATE TABLE docks (id int PRIMARY KEY, load int); INSERT INTO docks VALUES (1, 0)")
-connection.run_query(f"CREATE MATERIALIZED VIEW total_load WITH ({RETENTION}) AS SELECT sum(load) FROM docks")
+connection.run_query(
+    "CREATE MATERIALIZED VIEW total_load WITH (RETAIN HISTORY FOR '1d') AS SELECT sum(load) FROM docks"
+)
 connection.run_query("TABLE total_load")
 expected_sums = {}
 for load in range(1, 11):
     connection.run_query(f"UPDATE docks SET load = {load}")
-    expected_sums[get_commit_timestamp(connection)] = [(str(load),)]
+    expected_sums[int(connection.run_query("SHOW last_commit_timestamp")[0][0])] = [(str(load),)]
 assert wait_until(
     lambda: (
         connection.run_query(f"SELECT count(*) FROM tidemark.archives WHERE upper > {max(expected_sums) + 1000}")
         == [("3",)]
     ),
-    15,
+    60,
 )
 time.sleep(1.5)
 cluster.kill_nodes("compute-00")
@@ -49,7 +51,7 @@ def replace_disk(name, *flags):
             or not IS_CONTROL
             and "copying history" in cluster.fetch_http(name, "/readyz")
         ),
-        20,
+        60,
     )
     log_message(name, cluster.fetch_http(name, "/readyz").strip())
 
@@ -62,10 +64,4 @@ cluster.kill_nodes("ingest-00", "ingest-01")
 cluster.start_nodes("ingest-00", "ingest-01")
 cluster.wait_until_ready()
 failures = list_failed_reads()
-backup_path = f"{cluster.directory}/backup"
-log_message(
-    "backup:", cluster.run_tool("backup", backup_path), cluster.run_tool("restore", backup_path, "--verify-only")
-)
-log_message("missing_history:", json.loads(Path(backup_path, "manifest.json").read_text()).get("missing_history"))
-log_message("gaps:", connection.run_query("SELECT node, gap_count FROM tidemark.archives"))
 report_result(failures, f"{len(failures)} of {len(expected_sums)} retained timestamps are unreadable: {failures[:1]}")

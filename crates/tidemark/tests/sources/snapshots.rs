@@ -13,7 +13,7 @@ async fn begin_transaction(upstream: &Upstream, sql: &str) -> Client {
 async fn wait_for_blocked_session(upstream: &Upstream, blocker: &Client) -> String {
     let blocker_id = query_rows(blocker, "SELECT pg_backend_pid()").await.remove(0);
     let sql = format!("SELECT pid FROM pg_stat_activity WHERE {blocker_id} = ANY (pg_blocking_pids(pid))");
-    wait_until(async || upstream.query_rows(&sql).await.pop().ok_or("no session waits")).await
+    wait_until(async || upstream.query_rows(&sql).await.pop().ok_or(format!("no rows in {sql}"))).await
 }
 
 #[tokio::test]
