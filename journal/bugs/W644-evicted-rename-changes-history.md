@@ -12,4 +12,5 @@
 
 **Cost.** Those times are refused for all columns of the view.
 
-So are the times before a replacement that 86331099 had already evicted at the upgrade, because nothing says whether it changed a column.
+**Open.** A change that 86331099 had already evicted at the upgrade is not detected, because nothing records it. Refusing those times lost correct history
+([D838](D838-upgrade-hides-history-of-replaced-view.md)).

@@ -4,6 +4,7 @@ The first two new disks have no space for history (--history-quota-bytes=1) unti
 waits until the worker votes in the log. With --control, the new disks have space and each replacement awaits /readyz.
 """
 
+import shutil
 import time
 
 from answer_helpers import IS_CONTROL
@@ -43,7 +44,7 @@ def list_failed_reads():
 
 def replace_disk(name, *flags):
     cluster.kill_nodes(name)
-    cluster.erase_data_directory(name)
+    shutil.rmtree(cluster.get_data_directory(name))
     cluster.start_node(name, *flags)
     assert wait_until(
         lambda: (

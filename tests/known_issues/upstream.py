@@ -18,7 +18,7 @@ PORT = 25432
 class Upstream:
     """It has `wal_level = logical` and trust authentication. `session` is a connection to it."""
 
-    def __init__(self, encoding: str = "UTF8") -> None:
+    def __init__(self) -> None:
         self.host = f"127.{random.randint(64, 250)}.{random.randint(1, 250)}.{random.randint(2, 250)}"
         directory = tempfile.mkdtemp(prefix="upstream-")
         atexit.register(shutil.rmtree, directory, ignore_errors=True)
@@ -27,7 +27,7 @@ class Upstream:
         if user:
             shutil.chown(directory, **user)
         options = {"cwd": directory, "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL, **user}
-        arguments = ["-D", "data", "-U", "postgres", "-A", "trust", "-N", "-E", encoding, "--locale=C"]
+        arguments = ["-D", "data", "-U", "postgres", "-A", "trust", "-N", "-E", "UTF8", "--locale=C"]
         subprocess.run([f"{BIN_DIRECTORY}/initdb", *arguments], check=True, **options)
         with open(f"{directory}/data/pg_hba.conf", "a") as rules:
             rules.write("host all all 127.0.0.0/8 trust\n")
@@ -38,7 +38,7 @@ class Upstream:
 
     def try_connect(self) -> Connection | None:
         try:
-            return Connection((self.host, PORT), client_encoding="UTF8")
+            return Connection((self.host, PORT))
         except SqlError:
             return None
 
@@ -46,10 +46,10 @@ class Upstream:
         self.process.send_signal(signal.SIGQUIT)
         self.process.wait()
 
-    def create_source(self, session: Connection) -> None:
+    def create_source(self, session: Connection, tables: str = "FOR ALL TABLES") -> None:
         """Publishes all tables, and waits until the source `feed` that `session` creates for them runs."""
         self.session.run_query("CREATE PUBLICATION feed FOR ALL TABLES")
         options = f"HOST '{self.host}', PORT {PORT}, USER 'postgres', DATABASE 'postgres', SSL MODE 'disable'"
         session.run_query(f"CREATE CONNECTION feed TO POSTGRES ({options})")
-        session.run_query("CREATE SOURCE feed FROM POSTGRES CONNECTION feed (PUBLICATION 'feed') FOR ALL TABLES")
+        session.run_query(f"CREATE SOURCE feed FROM POSTGRES CONNECTION feed (PUBLICATION 'feed') {tables}")
         assert wait_until(lambda: session.run_query("SELECT status FROM tidemark.sources") == [("running",)], 60)

@@ -74,7 +74,8 @@ impl Item {
             definition_number,
             since: defined_at,
             query_changed_at: defined_at,
-            columns_changed_at: defined_at,
+            // An earlier release has served those times under the present columns. A refusal would lose that history for good.
+            columns_changed_at: 0,
             inputs: BTreeMap::new(),
         })
     }

@@ -146,7 +146,12 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             StreamMessage::Begin(transaction) => {
                 let is_replayed = self.replay.begin_transaction(transaction)?;
                 (self.transaction, self.described_oid) = (Some((transaction, is_replayed)), None);
-                self.end_snapshot_if_reached(transaction.commit_position);
+                // The snapshot is queued first, because this transaction may need another one, and so may each later one.
+                if let Some((position, _)) = self.snapshot
+                    && position <= transaction.commit_position
+                {
+                    return self.reach_position(position, transaction.time_us, true).await;
+                }
             }
             StreamMessage::Commit { .. } if is_replayed => self.transaction = None,
             StreamMessage::Change { .. } | StreamMessage::Truncate { .. } if is_replayed => {}
