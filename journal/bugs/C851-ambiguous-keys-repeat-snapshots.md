@@ -17,4 +17,4 @@
 
 **Cost.** Such a source still takes one snapshot after another for as long as those keys arrive, and advances in steps.
 
-**Test.** `snapshots_commit_while_every_transaction_needs_another` in `crates/tidemark/tests/sources/snapshots.rs`.
+**Test.** `snapshots_commit_while_every_transaction_needs_another` in `crates/tidemark/tests/sources/encodings.rs`.

@@ -21,4 +21,4 @@ refusal knowingly, as the answer that cannot be wrong. That weighed the cases ba
 
 **Cost.** W644 stays open for changes that 86331099 had already evicted.
 
-**Test.** `an_upgrade_keeps_the_history_before_an_evicted_replacement` in `crates/catalog/src/definition_summary.rs`.
+**Test.** `an_upgrade_keeps_the_history_before_an_evicted_replacement` in `crates/coordinator/src/tests/replacements.rs`.
