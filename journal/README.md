@@ -59,6 +59,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [`json` text and `char(n)` padding](decisions/json-and-padding.md)
 - [Strict reads of a lagging view](decisions/lagging-reads.md)
 - [Lanes and one health rule](decisions/lanes.md)
+- [A cut needs only the memory of its rows](decisions/large-cuts.md)
 - [Large transactions beside small ones](decisions/large-transactions.md)
 - [The layout of the crates](decisions/layout.md)
 - [Log replicas follow the ingest workers](decisions/log-balance.md)
@@ -294,14 +295,92 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C290: link-time optimization treats the allocator's tag as out of bounds](bugs/C290-allocator-tag-is-out-of-bounds.md)
 - [C291: a view that enlarges its rows never hydrates on a slow link](bugs/C291-large-snapshot-chunk-never-arrives.md)
 - [C292: a frontend misses the report of lost cuts](bugs/C292-frontend-misses-the-report-of-lost-cuts.md)
+- [C310: a row above the size limit leaves 512 MiB in its operator](bugs/C310-failed-row-keeps-its-buffer.md)
+- [C360: a leader that resumes its term publishes nothing](bugs/C360-resumed-term-waits-for-witnesses.md)
+- [C372: a backslash and a newline change places in a label](bugs/C372-swapped-escapes-in-a-label.md)
+- [C480: the join of a query is quadratic in its rows with a NULL key](bugs/C480-null-join-keys-are-quadratic.md)
+- [C500: a full file system mounted at `logs` is not reported](bugs/C500-full-mount-at-logs-is-not-reported.md)
+- [C601: moved indexes crash coordinators](bugs/C601-moved-indexes-crash-coordinators.md)
+- [C602: a few ordered or old reads kill every replica of a table](bugs/C602-scan-copies-kill-all-replicas.md)
+- [C603: a backup takes an ingest worker to 1.9 times its limit](bugs/C603-backup-exceeds-worker-memory.md)
+- [C604: one large upstream value kills every frontend](bugs/C604-large-upstream-value-kills-frontends.md)
+- [C605: one `COPY` into a table with indexes kills all replicas](bugs/C605-indexed-write-kills-all-replicas.md)
+- [C606: a returning worker is killed at every start by a commit that it missed](bugs/C606-returning-replica-dies-on-large-commit.md)
+- [C607: leaked prepared statements kill a frontend](bugs/C607-leaked-prepared-statements-kill-frontend.md)
+- [C608: a subscriber that stalls inside its snapshot pins history without a limit](bugs/C608-stalled-snapshot-pins-history.md)
+- [C609: Each skip of an overloaded temporal view leaks a spinning thread](bugs/C609-skip-of-temporal-view-spins.md)
+- [C610: one coordinator's failure while a fourth is added stops everything](bugs/C610-failure-during-coordinator-addition.md)
+- [C611: a restarted compute worker is ready without its replicas](bugs/C611-ready-worker-lacks-its-replicas.md)
+- [C612: a follower whose disk has filled stays full until it is restarted](bugs/C612-full-follower-stays-full.md)
+- [C613: a dead ingest worker is not replaced, although an empty spare has room](bugs/C613-history-blocks-replacement.md)
+- [C614: a throttle never ends if the worker of its views dies](bugs/C614-dead-worker-keeps-table-throttled.md)
+- [C615: One failed recomputation makes other lookups wait for the view](bugs/C615-failed-recomputation-blocks-later-reads.md)
+- [C616: A restarted frontend waits for a lagging view whose table is unchanged](bugs/C616-new-frontend-waits-for-unchanged-view.md)
+- [C617: the replays of two views that have reversed their dependency wait for each other](bugs/C617-reversed-dependency-deadlocks-replay.md)
+- [C618: a view that cannot finish its query cannot be replaced](bugs/C618-stuck-view-cannot-be-replaced.md)
+- [C619: a replacement that does not fit commits anyway](bugs/C619-replacement-commits-without-memory.md)
+- [C620: an unstaged replacement restarts a partitioned view as one partition](bugs/C620-added-key-stops-partitioned-view.md)
+- [C621: a view that cannot use a widened column stalls the source](bugs/C621-widened-column-stalls-source.md)
+- [C622: a column alias blocks an added column](bugs/C622-a-column-alias-blocks-an-added-column.md)
+- [C623: a snapshot never starts beside overlapping writers](bugs/C623-overlapping-writers-block-snapshot.md)
+- [C624: a snapshot that outlasts a session timeout is repeated](bugs/C624-session-timeouts-restart-snapshot.md)
+- [C625: a byte that is not UTF-8 stalls a source](bugs/C625-invalid-byte-stalls-source.md)
+- [C626: one silent upstream blocks real_time_recency for all sources](bugs/C626-unresponsive-upstream-blocks-recency.md)
+- [C627: a source halts if its catalog connection stops answering](bugs/C627-silent-catalog-connection-halts-source.md)
+- [C628: a source never passes a large filtered transaction](bugs/C628-long-sender-timeout-restarts-decoding.md)
+- [C629: the connections of real_time_recency never close](bugs/C629-idle-marker-connections.md)
+- [C630: REFRESH before ALTER SECRET leaks the old slot](bugs/C630-refresh-before-alter-secret-leaks-slot.md)
+- [C631: a source refuses the certificates of PostgreSQL's manual](bugs/C631-documented-certificates-are-refused.md)
+- [C632: memory that is freed inside a huge page does not return to the operating system](bugs/C632-freed-parts-of-huge-pages.md)
+- [C633: The readers of one failing view stall the other views of its workers](bugs/C633-failing-view-stalls-other-views.md)
+- [C634: loading a table in the transaction that creates it stops the other tables of its log](bugs/C634-load-of-new-table-stops-other-writes.md)
+- [C635: a leader with a hung disk keeps leading, and stops all writes at its next snapshot](bugs/C635-hung-disk-of-leader-stops-writes.md)
+- [C636: the balancer moves a log to a disk that is too small, and back, without an end](bugs/C636-log-moves-to-small-disk.md)
+- [C637: the documented check of a replication factor reports that it is done too early](bugs/C637-replication-check-reports-done-early.md)
+- [C638: `ZoneIndispensable` is silent about zones whose loss stops views or all writes](bugs/C638-zone-alert-misses-zones.md)
+- [C639: A streamed read of a lagging view waits although its tables are unchanged](bugs/C639-streamed-read-waits-for-unchanged-view.md)
+- [C640: A transaction above 16 MiB gets 40001 from writes of unrelated keys](bugs/C640-large-copy-conflicts-with-other-keys.md)
+- [C641: A streamed join by primary key conflicts with every write to the joined table](bugs/C641-streamed-join-conflicts-with-unread-keys.md)
+- [C642: after a bulk deletion, writes to other retained tables get 53100](bugs/C642-bulk-deletion-refuses-retained-writes.md)
+- [C643: a rename breaks stored expressions](bugs/C643-a-rename-breaks-stored-expressions.md)
+- [C644: an unchanged definition fails on an unused column](bugs/C644-an-unchanged-definition-fails-on-an-unused-column.md)
+- [C645: a dump loses every view that groups by a primary key and selects another column](bugs/C645-dump-loses-views-grouped-by-key.md)
+- [C646: a dump of a table above 512 MiB loads into Tidemark without its primary key](bugs/C646-large-table-loads-without-its-key.md)
+- [C647: after a rename, two primary keys have one name, and PostgreSQL loads one table without its key](bugs/C647-two-keys-have-one-name.md)
+- [C648: a dump leaves a stacked materialized view unpopulated in PostgreSQL](bugs/C648-dump-leaves-stacked-view-unpopulated.md)
+- [C649: dbt's `table` materialization fails whenever a feed writes its source](bugs/C649-dbt-table-model-fails-under-a-feed.md)
+- [C650: dbt with several threads gets 40001 when two plain views under one materialized view change](bugs/C650-dbt-threads-conflict-on-a-shared-dependent.md)
+- [C651: A constraint on a column that its transaction adds conflicts with harmless writes](bugs/C651-constraint-on-added-column-conflicts.md)
+- [C652: Ordinary exports of one scan are not streamed](bugs/C652-large-scan-is-not-streamed.md)
+- [C653: a large transaction is charged over four times its size](bugs/C653-staged-chunks-count-twice.md)
+- [C654: a position is resumable for only 10 s across a swap or a plain view's new input](bugs/C654-resume-fails-after-new-input.md)
 - [C655: a resume token from before a rename is refused under every name](bugs/C655-token-across-a-rename.md)
 - [C656: with asyncpg's messages, a resume across a new column gives 72000](bugs/C656-described-resume-fails-after-a-new-column.md)
 - [C657: SET CLUSTER hides a view's history from later grantees](bugs/C657-set-cluster-hides-history.md)
 - [C658: a subscriber does not follow a swap to an equal plain view](bugs/C658-swap-to-an-equal-view.md)
+- [C659: a third replacement discards the default history](bugs/C659-third-replacement-discards-default-history.md)
+- [C660: a replaced view ignores SET (PARTITIONS)](bugs/C660-replaced-view-ignores-partitions.md)
 - [C661: one failing row blocks ALTER](bugs/C661-failing-row-blocks-alter.md)
+- [C662: ADD PRIMARY KEY needs the owner of each view](bugs/C662-add-primary-key-needs-the-owner-of-each-view.md)
+- [C663: an added key pins an unused column](bugs/C663-an-added-key-pins-an-unused-column.md)
 - [C664: after `DROP COLUMN`, blind upserts conflict](bugs/C664-upsert-conflicts-after-a-dropped-column.md)
 - [C665: just after a restore, retained times give 72000](bugs/C665-restored-history-is-briefly-refused.md)
 - [C666: after a restore, `SHOW CREATE INDEX` has the names of its creation](bugs/C666-restored-index-has-old-names.md)
+- [C667: valid SQL outside the subset gives 42601](bugs/C667-unsupported-sql-gives-a-syntax-error.md)
+- [C761: a transaction of several logs gets 40001 from its own expired attempt](bugs/C761-expired-attempt-conflicts-with-retry.md)
+- [C777: several wider upstream types stop the source](bugs/C777-wider-upstream-types-stop-source.md)
+- [C778: a slot stays on the server that its connection has left](bugs/C778-moved-connection-leaks-slot.md)
+- [C779: a `COPY` of narrow rows gets 53200 on a small frontend](bugs/C779-copy-of-narrow-rows.md)
+- [C781: updates of rows with and without TOAST values kill the frontend](bugs/C781-alternating-toast-updates-kill-frontend.md)
+- [C788: a running backup makes an outage of all frontends count, so subscribers cannot resume](bugs/C788-backup-counts-as-serving-frontend.md)
+- [C790: an ingest worker that returns from a pause is ready without the retained history that it missed](bugs/C790-resumed-worker-is-ready-without-history.md)
+- [C825: a subscriber cannot resume after a view below it has moved to a source](bugs/C825-resume-is-refused-after-an-input-moves-to-a-source.md)
+- [C828: a read with `real_time_recency` does not see a column that was just added upstream](bugs/C828-recent-read-misses-an-added-column.md)
+- [C835: The upgrade makes correct materialized views over a widened column fail, with their dependents](bugs/C835-upgrade-fails-correct-views-of-widened-column.md)
+- [C850: A source stops for good if one connection ends at the start of a snapshot](bugs/C850-lost-snapshot-exporter-stops-source.md)
+- [C851: Steady inserts of Chinese keys into an `EUC_TW` upstream halt the whole source, in an endless loop of snapshots](bugs/C851-ambiguous-keys-repeat-snapshots.md)
+- [C852: A large row in a published table that the source does not follow stops the source](bugs/C852-large-row-of-unfollowed-table-stops-source.md)
+- [C853: While a retained view is stopped, restarted ingest workers never replace a dead one, and all stay unready](bugs/C853-stopped-view-blocks-replacement-of-dead-worker.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -343,6 +422,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D50: full followers stop all tables while a retained view is down](bugs/D50-full-followers-stop-all-tables.md)
 - [D51: the errors of a partitioned view become gaps](bugs/D51-stage-errors-become-gaps.md)
 - [D601: a closed replica reports an empty log](bugs/D601-closed-replica-reports-an-empty-log.md)
+- [D602: writes to a partition between its DETACH and ATTACH never arrive](bugs/D602-reattached-partition-loses-changes.md)
+- [D603: an unchanged replacement recreates a view with a widened sum](bugs/D603-an-unchanged-replacement-recreates-a-view-with-a-widened-sum.md)
 - [D604: a replacement with other columns drops a view with its retained history](bugs/D604-replacement-drops-retained-history.md)
 - [D605: ADD PRIMARY KEY leaves a gap in a view's retained history](bugs/D605-added-key-loses-view-history.md)
 - [D606: a replaced plain view releases the history of its former table](bugs/D606-replaced-plain-view-releases-history.md)
@@ -350,12 +431,28 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D608: a restore discards the earlier definitions of its backup](bugs/D608-restore-evicts-earlier-definitions.md)
 - [D609: a slow or resumed restore discards the retained history of tables](bugs/D609-slow-restore-expires-history.md)
 - [D610: `pg_dump` lists tables at one timestamp and reads rows at a later one](bugs/D610-dump-lists-tables-before-its-snapshot.md)
+- [D611: a restored copy drops the slot of its original](bugs/D611-restored-copy-drops-original-slot.md)
+- [D612: a clone takes or drops the slot of its original](bugs/D612-clone-takes-original-slot.md)
+- [D613: a `COPY` into a partitioned table is acknowledged although it does not fit](bugs/D613-partitioned-copy-exceeds-all-replicas.md)
+- [D614: an upstream `TRUNCATE` kills all replicas of the log](bugs/D614-upstream-truncate-kills-all-replicas.md)
+- [D615: a `DELETE` of a table's largest rows kills all replicas of the log](bugs/D615-deleting-large-rows-kills-all-replicas.md)
+- [D616: small deletions during a partition kill all replicas of the log](bugs/D616-deletions-in-one-cut-kill-all-replicas.md)
+- [D617: one key update beside many updates of a large row kills all replicas of the log](bugs/D617-key-update-copies-every-version.md)
+- [D618: a checkpoint decompresses all history, and a restart must hold all of it](bugs/D618-checkpoint-decompresses-all-history.md)
+- [D619: a restart never loads a log whose rows were deleted](bugs/D619-deleted-rows-block-restart.md)
 - [D620: one transaction above 1 GiB stops a table's archive and all backups](bugs/D620-large-transaction-stops-archives.md)
+- [D621: an upstream that returns from a copy diverges silently](bugs/D621-restored-upstream-diverges.md)
 - [D622: a change of a dbt model's materialization destroys the retained history of its dependents](bugs/D622-dbt-materialization-change-drops-dependents.md)
 - [D623: `dbt build --full-refresh` destroys the retained history of the models below a seed](bugs/D623-dbt-full-refresh-drops-live-models.md)
 - [D751: a backup succeeds despite a gap in an archive, and calls itself intact](bugs/D751-backup-does-not-report-gaps.md)
+- [D774: a change feed that updates the same rows repeatedly kills all replicas of its log](bugs/D774-repeated-updates-keep-every-version.md)
 - [D785: With `initialize = true` left in the configuration, coordinators that lose all disks serve an empty deployment](bugs/D785-initialize-starts-empty-deployment.md)
 - [D786: A rollback of the coordinators before the first ingest worker has joined drops acknowledged DDL](bugs/D786-rollback-before-first-ingest-worker.md)
+- [D787: a log that moves during a restore loses retained history, and the restore succeeds](bugs/D787-drain-during-restore-loses-history.md)
+- [D789: after one lost disk, the replacement of a worker that is only down deletes the last copy of retained history](bugs/D789-replacement-discards-last-history-copy.md)
+- [D792: `drain` counts a worker that is cut off from its peers as a copy, and leaves retained history on one disk](bugs/D792-drain-counts-a-worker-that-is-cut-off.md)
+- [D810: a coordinator that is being removed can lead with a superseded process](bugs/D810-removed-coordinator-campaigns.md)
+- [D838: The upgrade makes the retained history of a replaced or moved view unreadable, also for a superuser](bugs/D838-upgrade-hides-history-of-replaced-view.md)
 - [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
 - [K2: damage to the last fsynced batch passes for a torn tail](bugs/K2-damaged-last-batch.md)
 - [K3: a forced rejoin of a coordinator on a rolled-back disk loses cuts](bugs/K3-forced-rejoin-on-an-old-disk.md)
@@ -472,31 +569,76 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W99: a slow clock that is corrected during an outage moves the timeline ahead](bugs/W99-corrected-clock-moves-timeline-ahead.md)
 - [W120: the check of an unknown outcome reports a missing table, which then appears](bugs/W120-check-of-unknown-ddl-fails-early.md)
 - [W601: after a rename, a subscription ignores all later DDL on its relation](bugs/W601-renamed-subscription-misses-ddl.md)
+- [W602: a printed query captures a qualifier](bugs/W602-a-printed-query-captures-a-qualifier.md)
+- [W603: a renamed input takes the name of another one](bugs/W603-a-renamed-input-takes-the-name-of-another-one.md)
+- [W604: A streamed join evaluates a volatile subquery again for each chunk](bugs/W604-streamed-join-repeats-volatile-subquery.md)
+- [W605: a view misses a concurrent change of its input](bugs/W605-a-view-misses-a-concurrent-change-of-its-input.md)
+- [W606: cached stages rely on a key that the input has lost](bugs/W606-cached-stages-keep-lost-key.md)
+- [W607: A lookup of a lagging view is recomputed with a later `NOT NULL`](bugs/W607-recomputation-uses-later-not-null.md)
+- [W608: a keyless table whose upstream gained a key misses deletes](bugs/W608-keyless-table-with-later-key.md)
+- [W609: rows under a changed upstream key overwrite each other](bugs/W609-extended-key-overwrites-rows.md)
 - [W610: `CREATE TABLE AS` commits an empty copy of a table that awaits its first snapshot](bugs/W610-create-table-as-copies-an-unloaded-table.md)
 - [W611: a portal that is executed after a `Sync` skips the waits for sources](bugs/W611-bound-portal-skips-source-waits.md)
 - [W612: `real_time_recency` has no effect in a transaction that begins with DDL](bugs/W612-transaction-with-ddl-skips-recency.md)
 - [W613: a later statement reads a stopped source despite `real_time_recency`](bugs/W613-later-statement-reads-a-stopped-source.md)
 - [W614: the empty table before the first snapshot is visible](bugs/W614-history-before-the-first-snapshot.md)
+- [W615: an added column appears before its transaction](bugs/W615-added-column-precedes-transaction.md)
+- [W616: the rows of a short-lived partition remain](bugs/W616-dropped-partition-rows-remain.md)
+- [W617: an enum label that is added, used and renamed keeps its old text](bugs/W617-renamed-enum-label-remains.md)
+- [W618: a TRUNCATE hides a rewrite](bugs/W618-truncate-hides-rewrite.md)
+- [W619: columns that exchange their names keep exchanged values](bugs/W619-exchanged-column-names.md)
+- [W620: an unlogged partition is in the snapshot and never changes](bugs/W620-unlogged-partition-never-changes.md)
+- [W621: an interrupted DETACH CONCURRENTLY leaves its rows](bugs/W621-pending-detach-keeps-rows.md)
+- [W622: a source divides money by 100](bugs/W622-money-is-rescaled.md)
+- [W623: keys that are equal in UTF-8 become one row](bugs/W623-converted-keys-collide.md)
+- [W624: an upstream name of more than 63 bytes in UTF-8 cannot be referenced](bugs/W624-converted-names-exceed-limit.md)
 - [W625: behind pgbouncer, a strict client gets a stale mode if its role has a stale default](bugs/W625-pooled-strict-client-gets-a-stale-mode.md)
 - [W626: behind pgbouncer, the check after a lost connection misses a later commit](bugs/W626-outcome-check-behind-a-pool.md)
+- [W627: a resume by bare timestamp is accepted after a rollback](bugs/W627-bare-resume-misses-rollback.md)
 - [W628: a resume omits changes if a view was replaced twice while its query failed](bugs/W628-resume-across-failing-definitions.md)
 - [W629: `ENVELOPE UPSERT` misreports keys when a replacement makes the key unique](bugs/W629-upsert-after-a-gained-key.md)
 - [W630: a subscriber of a constant view never receives its replacement](bugs/W630-constant-view-misses-replacement.md)
 - [W631: the subscriber of a join silently gets another table's column](bugs/W631-added-column-replaces-namesake.md)
 - [W632: a whole-row subscriber keeps its old rows after `RENAME COLUMN`](bugs/W632-whole-row-passes-a-column-rename.md)
 - [W633: the first progress row of a resume precedes the position](bugs/W633-first-progress-row-of-a-resume.md)
+- [W634: a view of format 2 misses a renamed column](bugs/W634-a-view-of-format-2-misses-a-renamed-column.md)
+- [W635: a moved view forgets a renamed input](bugs/W635-a-moved-view-forgets-a-renamed-input.md)
+- [W636: repeated DDL skips its steps](bugs/W636-repeated-ddl-skips-its-steps.md)
+- [W637: an unchanged option has no guard](bugs/W637-an-unchanged-option-has-no-guard.md)
+- [W638: a widened column rounds a view](bugs/W638-a-widened-column-rounds-a-view.md)
+- [W639: a widened column changes literals](bugs/W639-a-widened-column-changes-literals.md)
+- [W640: a wider type does not validate checks](bugs/W640-a-wider-type-does-not-validate-checks.md)
+- [W641: a repeated definition keeps a former column](bugs/W641-a-repeated-definition-keeps-a-former-column.md)
+- [W642: a renamed schema freezes a view](bugs/W642-a-renamed-schema-freezes-a-view.md)
+- [W643: a view keeps a dropped NOT NULL](bugs/W643-a-view-keeps-a-dropped-not-null.md)
 - [W644: after an eviction, AS OF returns another column of a view](bugs/W644-evicted-rename-changes-history.md)
+- [W645: a replacement drops omitted options](bugs/W645-a-replacement-drops-omitted-options.md)
+- [W646: ALTER TABLE drops what it adds](bugs/W646-alter-table-drops-what-it-adds.md)
+- [W647: a dump loads without an error, but its whole-row views lack the columns that were added later](bugs/W647-dump-changes-whole-row-views.md)
+- [W648: A streamed `ORDER BY ... LIMIT` fails on a row beyond its limit](bugs/W648-streamed-limit-raises-error-of-later-row.md)
 - [W649: a `LEFT JOIN` evaluates its condition on the value of a skipped subquery](bugs/W649-left-join-fails-on-a-skipped-subquery.md)
 - [W650: the live dbt materializations ignore `sql_header` and enforced contracts](bugs/W650-live-models-ignore-header-and-contract.md)
 - [W651: a portal sees later writes, and `AS OF $1` misses a table of that time](bugs/W651-portal-and-outcome-check.md)
 - [W652: `mz_now()` in an argument of `EXECUTE` is ahead of its transaction](bugs/W652-execute-argument-is-ahead.md)
+- [W720: an upgrade gives a former generation the stages of the current definition](bugs/W720-upgrade-gives-former-generation-current-stages.md)
+- [W730: a `regclass` value keeps the name of a short-lived object](bugs/W730-short-lived-object-keeps-its-name.md)
 - [W760: a transaction gets each row of a partitioned table twice from a prefetch](bugs/W760-prefetch-repeats-rows.md)
 - [W762: a new subscriber gets NULL for an added column from a shared stream](bugs/W762-shared-stream-lacks-added-column.md)
+- [W770: a recent read misses silent DDL beside another writer](bugs/W770-recency-read-precedes-catalog-check.md)
 - [W771: `real_time_recency` has no effect in a transaction that begins with `COPY FROM`](bugs/W771-transaction-with-copy-skips-recency.md)
 - [W772: a prepared statement reads a source's table as empty](bugs/W772-prepared-statement-reads-an-unloaded-table.md)
 - [W773: a waiting statement reads an empty table when its source is created again](bugs/W773-waiting-read-gets-an-empty-replacement.md)
+- [W775: a table with a foreign partition lacks its rows](bugs/W775-foreign-partition-is-partly-copied.md)
+- [W776: a range over an altered composite type keeps its old text](bugs/W776-range-of-altered-composite.md)
 - [W780: after a short partition, a prepared statement skips both waits for its source](bugs/W780-late-catalog-skips-source-waits.md)
 - [W791: After an upgrade, archived times of a retained view give the new build's rows, and later the old ones again](bugs/W791-upgrade-changes-archived-rows.md)
+- [W820: after `RENAME COLUMN`, a replacement that reuses the name gives the subscriber another column](bugs/W820-renamed-column-is-replaced-by-a-namesake.md)
+- [W822: after a rename, a subscriber misses a swap of the new name](bugs/W822-renamed-subscriber-misses-a-swap.md)
+- [W823: `real_time_recency` has no effect after a first read of the catalog](bugs/W823-catalog-read-skips-recency.md)
+- [W824: a rename that changes the key of a natural join is ignored](bugs/W824-renamed-join-column-is-ignored.md)
+- [W826: `SUBSCRIBE ... AS OF` shows the empty table once a view in between is replaced](bugs/W826-subscription-shows-an-unloaded-table.md)
+- [W827: behind pgbouncer, a strict client gets a stale default that its role receives later](bugs/W827-pooled-strict-client-gets-a-later-role-default.md)
+- [W836: After `real` becomes `double precision`, literals in set operations and array operators still change, and views lose rows](bugs/W836-widened-real-still-changes-literals.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
@@ -514,12 +656,21 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [X20: a comparison of two hidden values shows in the duration](bugs/X20-comparison-of-two-hidden-values.md)
 - [X21: nodes and commands dial the ports of any local user](bugs/X21-dialer-trusts-any-listener.md)
 - [X40: a replaced definition is readable through another view](bugs/X40-replaced-view-readable-through-another-view.md)
+- [X601: `REFRESH` and replacements return a view's errors unredacted](bugs/X601-view-ddl-errors-quote-hidden-values.md)
 - [X602: `SUBSCRIBE ... AS OF` replays definitions that the role may not read](bugs/X602-subscription-replays-forbidden-definition.md)
 - [X603: a subscriber that is behind a swap misses a `REVOKE`](bugs/X603-revocation-behind-a-swap.md)
 - [X604: an evicted definition bypasses a REVOKE](bugs/X604-evicted-definition-bypasses-revoke.md)
+- [X605: added key undoes revocation](bugs/X605-added-key-undoes-revocation.md)
+- [X606: a superuser's DDL removes a barrier](bugs/X606-a-superuser-ddl-removes-a-barrier.md)
+- [X607: in an open transaction, DDL reads rows after a `REVOKE`](bugs/X607-ddl-reads-rows-after-a-revoke.md)
+- [X608: the INPUT option reads a dropped column](bugs/X608-the-input-option-reads-a-dropped-column.md)
 - [X609: the errors of a former definition quote hidden values](bugs/X609-errors-of-former-definitions.md)
+- [X610: OWNER TO leaves a view without a barrier](bugs/X610-owner-to-leaves-a-view-without-a-barrier.md)
 - [X611: an idle subscription survives an evicted OWNER TO](bugs/X611-evicted-owner-change-keeps-subscription.md)
+- [X612: verify-full trusts an expired authority](bugs/X612-expired-authority-is-trusted.md)
 - [X750: dbt does not revoke the grants of a materialized view](bugs/X750-dbt-keeps-grants-of-materialized-views.md)
+- [X821: the error of a view's intermediate definition quotes a hidden value](bugs/X821-intermediate-definition-quotes-a-hidden-value.md)
+- [X837: After `ADD PRIMARY KEY` and a rename, a `REVOKE` no longer covers the history of another role's view](bugs/X837-rename-after-added-key-bypasses-revoke.md)
 - [The available memory of a cgroup is overestimated](bugs/cgroup-memory-is-overestimated.md)
 - [An unreadable log entry gives a result that openraft forbids](bugs/empty-read-violates-raft-contract.md)
 - [A file size limit ends the node](bugs/file-size-limit-ends-node.md)

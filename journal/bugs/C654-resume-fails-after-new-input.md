@@ -14,3 +14,7 @@ the catalog, so a new leader repeats it, and stores it with the other subscripti
 **Cost.** Those collections keep 60 s of history for 60 s, also if no subscriber has that statement.
 
 **Remainder.** A subscription to a plain view that reads no collection has no hold, so in a deployment without other subscribers it is not covered.
+
+**Effect on the checker.** Simulator seed 36 at 425da470 failed with `sinces do not pass` for `counter`, which the checker takes for a table without subscribers. Its plain views
+over that table now made it a subscribed one. By reading, an outage of a subscribed table holds its history for 130 s, and the check waits 120 s. Those views now read a table
+of their own. The check and its timeout are unchanged.
