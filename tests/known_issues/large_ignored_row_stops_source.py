@@ -14,4 +14,5 @@ byte_count = 4_000_000 if IS_CONTROL else 32_000_000
 upstream.session.run_query(f"INSERT INTO attachments VALUES (repeat('x', {byte_count})::bytea)")
 upstream.session.run_query("INSERT INTO docks VALUES (1)")
 result = session.try_query("TABLE docks")
-exit_with_verdict([] if result == [("1",)] else [f"the read gives {result}"])
+errors = session.run_query("SELECT error FROM tidemark.sources")
+exit_with_verdict([] if result == [("1",)] else [f"the read gives {result}, with {errors}"])
