@@ -72,7 +72,9 @@ impl Injector<'_> {
         loop {
             self.wait_until_members_rejoined().await?;
             let metrics = fetch_page(&*self.cluster.platform, address, "/metrics").await?;
-            let alert = metrics.lines().find(|line| line.starts_with("tidemark_indispensable_zone"));
+            // The views of that cluster have one replica, so their zones are always indispensable.
+            let mut lines = metrics.lines().filter(|line| !line.contains("group=\"cluster-unreplicated\""));
+            let alert = lines.find(|line| line.starts_with("tidemark_indispensable_zone"));
             if alert.is_none() && metrics.contains("tidemark_node_up") {
                 return Ok(());
             }
