@@ -22,5 +22,5 @@
 conversion is outside the operator that has the literal, so the plans differ although the values are equal. `list_uncast_literals` skips a literal that `::` follows, and constant expressions are no candidates.
 Why the cast is omitted for the two array operators was not traced.
 
-**Status.** Open. `tests/known_issues/widened_real_changes_literals.py` is its expected failure. Inferring types from equal plans has now failed twice. The binder should
+**Status.** The set operations are fixed by 4f8884d3, which the test preceded. The other forms are open. `tests/known_issues/widened_real_changes_literals.py` is its expected failure. Inferring types from equal plans has now failed twice. The binder should
 record the position of each literal that it coerces to `real`, and the statement should be refused where a coerced constant has no position.

@@ -1,4 +1,4 @@
-"""After `real` becomes `double precision`, literals in set operations and array operators change their values.
+"""After `real` becomes `double precision`, literals in array operators or behind a cast change their values.
 
 Control: the column keeps its type.
 """

@@ -17,6 +17,8 @@ use super::shorten_hash;
 
 /// How many buckets ahead a scan prefetches.
 const SCAN_PREFETCH_DISTANCE: usize = 8;
+/// A shrinking table copies the rows up to this size, each of which would otherwise keep a page of deleted rows resident.
+const MAX_COPIED_ROW_BYTES: usize = 1024;
 
 /// The rows of one join input that share a key.
 pub(crate) enum RowMultiset {
@@ -147,6 +149,7 @@ impl RowMultiset {
             *self = Self::Table(Table { row_count: row_count as u32, buckets });
         }
         let (sources, targets) = (previous.get_buckets_mut(), self.get_buckets_mut());
+        let is_shrinking = targets.len() < sources.len();
         for sources in sources.chunks_mut(2 * SCAN_PREFETCH_DISTANCE) {
             charge_rows(sources.len());
             sources.iter().for_each(PackedEntries::prefetch_entries);
@@ -154,7 +157,9 @@ impl RowMultiset {
                 prefetch_value(&targets[find_bucket(entry.bytes, targets.len())]);
             }
             for source in sources.iter_mut().map(std::mem::take) {
-                let only_entry = source.iter().next().filter(|_| source.get_entry_count() == 1);
+                let only_entry = source.iter().next().filter(|(_, entry)| {
+                    source.get_entry_count() == 1 && (!is_shrinking || entry.bytes.len() > MAX_COPIED_ROW_BYTES)
+                });
                 match only_entry.map(|(_, entry)| find_bucket(entry.bytes, targets.len())) {
                     Some(index) if targets[index].get_entry_count() == 0 => targets[index] = source,
                     _ => source

@@ -69,7 +69,8 @@ fn a_wider_input_is_refused_unless_each_stored_column_holds_its_result() {
         ("(sum(carrier) / count(*))::bigint", true),
         ("sum(carrier) / count(*)", false),
         ("1 + sum(carrier) / 2", false),
-        ("ARRAY[sum(carrier)]", false),
+        ("(ARRAY[sum(carrier)])[1]", true),
+        ("ARRAY[sum(carrier) / 2]", false),
     ] {
         for input in ["shipments", "nested"] {
             let mut session = Session::new();
