@@ -73,3 +73,5 @@ locked meanwhile. The leader keeps the view in progress across polls, and renews
 as a limit: without one, two transactions could displace each other's results forever. The test is `a_large_view_starts_with_its_partitions_behind_views_that_take_long_to_plan`.
 
 On a debug build at a load average of 160, a transaction of 8 views with 4,900 conditions each started with its partitions, and did not before. One of 21 such views still did not.
+
+The script was deleted with that change, although the bug still showed. A review restored it, with 31 views.
