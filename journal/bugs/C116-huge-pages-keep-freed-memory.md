@@ -19,8 +19,16 @@ The test beside it had no margin either: the accounts explained 85 to 86 % of a 
 **Fix.** Every process disables transparent huge pages (mimalloc's `no_thp`). The test's bound and workload are unchanged. It also asserts that the
 kernel reports them as disabled, which fails at once without the fix.
 
-**Not done.** About 60 MiB of the compute worker are one page for each remaining row of the join. Copying the rows when their table shrinks would free
-them, but that cost is not amortized in bytes: a few large rows beside many small, changing ones would be copied again and again.
+**The remaining rows.** Up to 60 MiB of the compute worker were one page for each remaining row of the join, and the test still failed in one of four CI runs.
+A join's table now moves its buffers of up to 1 KiB when it shrinks. Larger ones stay, because that cost would not be amortized in bytes.
+
+| Shrinking table | Compute worker, MiB, 5 s after the test's check |
+|---|--:|
+| Copies each row and frees its source | 75 to 85 in 6 runs: no gain, probably because each copy fills the block that was freed last |
+| Copies all rows first | 45 to 84 in 6 runs: the copies still fill the gaps of deleted rows |
+| Moves each buffer to the next size class (chosen) | 42 to 56 in 8 runs |
+
+Those buffers are a quarter larger afterwards.
 
 **Cost.** The main job needs 8 % more CPU time on the servers and 11 % less memory, measured together with other fixes (docs/benchmarks.md).
 Earlier runs of this setting alone ([plan-invalidation](../decisions/plan-invalidation.md)) had 10 % more on compute workers.

@@ -154,6 +154,17 @@ impl PackedEntries {
         entry_end
     }
 
+    /// Moves a small buffer to a larger size class of the allocator. A buffer of the same class would fill a gap that
+    /// deleted rows have left, and keep that whole page resident.
+    pub fn relocate_small_buffer(&mut self) {
+        if let Self::Heap { entry_count, length, .. } = *self
+            && length as usize <= MAX_BYTES
+        {
+            self.grow_buffer(length as usize * 5 / 4);
+            self.resize_buffer(entry_count, length as usize);
+        }
+    }
+
     /// Frees the room that large entries have left.
     #[cold]
     fn shrink_buffer(&mut self) {

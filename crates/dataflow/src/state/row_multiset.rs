@@ -17,8 +17,6 @@ use super::shorten_hash;
 
 /// How many buckets ahead a scan prefetches.
 const SCAN_PREFETCH_DISTANCE: usize = 8;
-/// A shrinking table copies the rows up to this size, each of which would otherwise keep a page of deleted rows resident.
-const MAX_COPIED_ROW_BYTES: usize = 1024;
 
 /// The rows of one join input that share a key.
 pub(crate) enum RowMultiset {
@@ -157,15 +155,19 @@ impl RowMultiset {
                 prefetch_value(&targets[find_bucket(entry.bytes, targets.len())]);
             }
             for source in sources.iter_mut().map(std::mem::take) {
-                let only_entry = source.iter().next().filter(|(_, entry)| {
-                    source.get_entry_count() == 1 && (!is_shrinking || entry.bytes.len() > MAX_COPIED_ROW_BYTES)
-                });
+                let only_entry = source.iter().next().filter(|_| source.get_entry_count() == 1);
                 match only_entry.map(|(_, entry)| find_bucket(entry.bytes, targets.len())) {
                     Some(index) if targets[index].get_entry_count() == 0 => targets[index] = source,
                     _ => source
                         .iter()
                         .for_each(|(_, entry)| targets[find_bucket(entry.bytes, targets.len())].push_entry(entry)),
                 }
+            }
+        }
+        if is_shrinking {
+            for targets in targets.chunks_mut(2 * SCAN_PREFETCH_DISTANCE) {
+                charge_rows(targets.len());
+                targets.iter_mut().for_each(PackedEntries::relocate_small_buffer);
             }
         }
     }
