@@ -166,6 +166,11 @@ impl Deployment {
         std::fs::read_to_string(self.get_path(&format!("{process}.log"))).unwrap()
     }
 
+    /// Returns how often `text` occurs in the logs of the nodes whose names start with `prefix`.
+    pub fn count_log_lines(&self, prefix: &str, text: &str) -> usize {
+        self.list_nodes(prefix).iter().map(|name| self.read_log(name).matches(text).count()).sum()
+    }
+
     pub async fn wait_for_log_line(&self, process: &str, expected: &str) {
         let error = format!("{process} has not logged {expected:?}");
         wait_until(async || self.read_log(process).contains(expected).then_some(()).ok_or(error.clone())).await;

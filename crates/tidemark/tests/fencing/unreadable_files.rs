@@ -28,16 +28,18 @@ async fn a_worker_serves_its_other_logs_until_a_segment_is_readable_again() {
     assert_eq!(query_rows(&client, "SELECT count(*) FROM parts").await, ["30"]);
 }
 
-#[tokio::test]
-async fn a_replica_that_cannot_read_an_entry_to_apply_recovers_from_its_peers() {
+/// Commits 400 rows to `notes`, and truncates the first segment of `ingest-2` between their append and their cut. Returns
+/// false, and truncates nothing, if a term ends during the append: the frontend cannot reach the next one without cuts.
+async fn commit_and_damage_segment(deployment: &mut Deployment) -> bool {
     /// Exceeds the cache of a log.
     const WRITTEN_BYTES: u64 = 40_000_000;
-    let mut deployment = Deployment::start(1, 3).await;
     // The chunks of a staged transaction would wait for cuts.
     deployment.kill_processes("frontend-0").await;
     deployment.start_process("frontend-0", &[&format!("--write-buffer-bytes={}", 2 * WRITTEN_BYTES)]).await;
     let client = deployment.connect("frontend-0").await;
     query_rows(&client, "CREATE TABLE notes (body text)").await;
+    let earlier_term_count = deployment.count_log_lines("ingest", "stopped leading");
+    insert_and_check_items(&client, 21).await;
     let insert =
         format!("INSERT INTO notes SELECT repeat('x', {}) || i FROM generate_series(1, 400) i", WRITTEN_BYTES / 400);
     query_rows(&client, &format!("BEGIN; {insert}")).await;
@@ -47,21 +49,42 @@ async fn a_replica_that_cannot_read_an_entry_to_apply_recovers_from_its_peers() 
     // Without cuts, the entries are written but not applied.
     deployment.send_signal("coordinator", libc::SIGSTOP);
     let damage_segment = async {
-        wait_until(async || {
+        let is_written = wait_until(async || {
             let lengths = directory.read_dir().unwrap().filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len()));
-            (lengths.sum::<u64>() >= WRITTEN_BYTES).then_some(()).ok_or("the entries are not written".into())
+            let has_term_ended = deployment.count_log_lines("ingest", "stopped leading") > earlier_term_count;
+            let is_done = has_term_ended || lengths.sum::<u64>() >= WRITTEN_BYTES;
+            is_done.then_some(!has_term_ended).ok_or("the entries are not written".into())
         })
         .await;
-        fs::File::options().write(true).open(first_segment).unwrap().set_len(1 << 20).unwrap();
+        if is_written {
+            fs::File::options().write(true).open(first_segment).unwrap().set_len(1 << 20).unwrap();
+        }
         deployment.send_signal("coordinator", libc::SIGCONT);
+        is_written
     };
-    tokio::join!(query_rows(&client, "COMMIT"), damage_segment);
-    deployment.wait_for_log_line("ingest-2", "recovering the rest from peers").await;
-    deployment.wait_until_all_ready().await;
-    for name in ["ingest-0", "ingest-1"] {
-        deployment.kill_processes(name).await;
+    tokio::join!(query_rows(&client, "COMMIT"), damage_segment).1
+}
+
+#[tokio::test]
+async fn a_replica_that_cannot_read_an_entry_to_apply_recovers_from_its_peers() {
+    const MAX_ATTEMPT_COUNT: usize = 8;
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let mut deployment = Deployment::start(1, 3).await;
+        let is_damaged = commit_and_damage_segment(&mut deployment).await;
+        let client = deployment.connect("frontend-0").await;
+        if is_damaged {
+            deployment.wait_for_log_line("ingest-2", "recovering the rest from peers").await;
+            deployment.wait_until_all_ready().await;
+            for name in ["ingest-0", "ingest-1"] {
+                deployment.kill_processes(name).await;
+            }
+        }
+        assert_eq!(query_rows(&client, "SELECT count(*) FROM notes").await, ["400"]);
+        if is_damaged {
+            return;
+        }
     }
-    assert_eq!(query_rows(&client, "SELECT count(*) FROM notes").await, ["400"]);
+    panic!("the log's leader changed during each of {MAX_ATTEMPT_COUNT} commits");
 }
 
 #[tokio::test]
