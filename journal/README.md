@@ -383,6 +383,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C853: While a retained view is stopped, restarted ingest workers never replace a dead one, and all stay unready](bugs/C853-stopped-view-blocks-replacement-of-dead-worker.md)
 - [C854: The upgrade from 86331099 stalls a running source whose tables do not fit in memory a second time](bugs/C854-upgrade-snapshot-stalls-source.md)
 - [C865: an ordered read of a retained time gets 53200, also with `LIMIT 5` and no other read](bugs/C865-ordered-read-of-retained-time-is-refused.md)
+- [C867: a test's commit times out after a change of leader (a bug of the test)](bugs/C867-commit-times-out-without-cuts.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
