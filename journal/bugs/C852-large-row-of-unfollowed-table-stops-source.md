@@ -10,5 +10,9 @@
 - **Cause** (read): `Receiver::receive_message` (source/src/postgres/receiver.rs) discards only large logical messages. It applies the limit to every other message
   before it knows the relation, whose OID is in the next 4 bytes.
 
-**Status.** Open. `tests/known_issues/large_ignored_row_stops_source.py` is its expected failure. The receiver should discard the message and report its OID, because
-`check_partition` must still see changes of tables that are not followed.
+**Fix.** The receiver discards the rows of a change above 1 MiB as they arrive, if the stream would ignore it: its table is not followed or is in a pending snapshot, or its
+transaction is only replayed. It returns the change with its OID, because `check_partition` must still see it.
+
+**Cost.** None.
+
+**Test.** `a_row_of_any_size_is_ignored_in_a_table_that_the_source_does_not_follow` in `crates/tidemark/tests/sources/connections.rs`. It fails on f5b7a5d5.

@@ -11,7 +11,16 @@
 - **Cause** (read): `TableDescription::is_continued_by` (source/src/postgres/schema.rs) compares `format`, so all tables are stale at once. `Connector::take_snapshot`
   replaces them in one transaction with all their rows, although none has changed. The worker must hold those beside the current rows.
 
-**Status.** Open. `tests/known_issues/snapshot_needs_second_copy.py` shows it with `REFRESH`, which takes the same path. The changelog has the upgrade step.
+**Fix.** The committer reduces each snapshot to its difference from the stored rows (source/src/difference.rs), after all earlier batches have committed. It compares
+128 bits of each row's SHA-256 in buckets of a temporary file, so the frontend needs one bucket and one bit per row. It deletes the stored rows without a match, and inserts
+the new ones without a match. If the difference is no smaller, or the comparison fails, the table is replaced whole as before.
 
-The snapshot stays, because the rows that it repairs are wrong for good otherwise. Taking one table at a time was considered: the descriptions that 86331099 stored cannot
-prove that the other tables may be followed meanwhile. A fix should stage only the rows that differ.
+**Considered.** Taking one table at a time: the descriptions that 86331099 stored cannot prove that the other tables may be followed meanwhile. Comparing by key: equal keys
+can differ in their bytes. `REMOVE_COPY` for a table without a key: it removes the last copy of a hash, which need not be the one that differs. Counting a row that predates
+an added `text` column as equal to its padded form: a later update could omit that value as unchanged TOAST, and the short row could not supply it.
+
+**Cost.** One scan of each table and two more passes over its snapshot, with about 50 bytes of temporary files per row. Rows that differ still need memory beside their old
+versions. The second replication slot is still needed.
+
+**Test.** `a_snapshot_needs_no_memory_for_a_second_copy_of_unchanged_rows` in `crates/tidemark/tests/sources/snapshots.rs`, which fails on f5b7a5d5, and the unit tests of
+`difference.rs`.

@@ -8,6 +8,7 @@ use tidemark_repr::SqlResult;
 use tokio::sync::Notify;
 
 use crate::changes::Changes;
+use crate::difference::TableSnapshots;
 
 /// A connector waits while this much is queued. A commit of that size is not yet a bulk write, so it delays no reader.
 const MAX_QUEUED_BYTES: usize = 1 << 20;
@@ -15,6 +16,8 @@ const MAX_QUEUED_BYTES: usize = 1 << 20;
 /// Consecutive whole transactions of the upstream.
 #[derive(Default)]
 pub struct Batch {
+    /// They precede `changes`.
+    pub snapshots: Option<TableSnapshots>,
     pub changes: Changes,
     /// Where the connector resumes after this batch, in its own notation.
     pub offset: String,
@@ -41,15 +44,20 @@ pub struct BatchQueue {
 impl BatchQueue {
     /// Appends `batch`, which continues the previous one, and waits until there is room for another.
     pub async fn push_batch(&self, mut batch: Batch) -> SqlResult<()> {
+        // A snapshot is compared with the stored rows, which must have all earlier batches by then.
+        while batch.snapshots.is_some() && self.queued.lock().is_some() {
+            self.popped.notified().await;
+        }
         let earlier = self.queued.lock().take();
-        if let Some(Batch { mut changes, state, mut operations, .. }) = earlier {
+        if let Some(Batch { snapshots, mut changes, state, mut operations, .. }) = earlier {
             changes.append_changes(batch.changes)?;
             operations.extend(batch.operations);
-            batch = Batch { changes, state: batch.state.or(state), operations, ..batch };
+            batch = Batch { snapshots, changes, state: batch.state.or(state), operations, ..batch };
         }
         *self.queued.lock() = Some(batch);
         self.pushed.notify_one();
-        while self.queued.lock().as_ref().is_some_and(|batch| batch.changes.get_byte_size() >= MAX_QUEUED_BYTES) {
+        let is_full = |batch: &Batch| batch.snapshots.is_some() || batch.changes.get_byte_size() >= MAX_QUEUED_BYTES;
+        while self.queued.lock().as_ref().is_some_and(is_full) {
             self.popped.notified().await;
         }
         Ok(())

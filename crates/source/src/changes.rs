@@ -45,6 +45,31 @@ impl Changes {
         self.total_bytes
     }
 
+    pub fn count_changes(&self) -> usize {
+        let buffered_counts = self.runs.values().flatten().map(|run| run.changes.len());
+        self.spilled.iter().map(|spilled| spilled.change_count).chain(buffered_counts).sum()
+    }
+
+    /// Reads the changes of each table in order, a few batches at a time.
+    pub fn read_batches(&self) -> impl Iterator<Item = SqlResult<Vec<RowBatch>>> {
+        let read_group =
+            |spilled: &SpilledWrites| Ok(spilled.read_group()?.into_iter().map(|writes| writes.changes).collect());
+        let buffered = Vec::from_iter(self.runs.values().flatten().map(|run| Ok(vec![run.changes.to_batch()])));
+        self.spilled.iter().map(read_group).chain(buffered)
+    }
+
+    /// Removes the changes of `table`, and returns them.
+    pub fn take_table(&mut self, table: CollectionId) -> Self {
+        let spilled =
+            Vec::from_iter(self.spilled.extract_if(.., |spilled| spilled.header.partition.collection == table));
+        let runs = self.runs.remove(&table).unwrap_or_default();
+        let buffered_bytes = runs.iter().map(|run| run.changes.get_byte_size() + RUN_OVERHEAD_BYTES).sum();
+        let total_bytes = buffered_bytes + spilled.iter().map(SpilledWrites::get_byte_size).sum::<usize>();
+        self.buffered_bytes = self.buffered_bytes.saturating_sub(buffered_bytes);
+        self.total_bytes = self.total_bytes.saturating_sub(total_bytes);
+        Self { file: SpillFile::default(), spilled, runs: [(table, runs)].into(), buffered_bytes, total_bytes }
+    }
+
     /// Appends a change of the given `kind`, such as `UPSERT`, to `table`.
     pub fn push_change(&mut self, table: &Item, row: &RowRef, kind: Diff, kept_columns: &[usize]) -> SqlResult<()> {
         let (runs, is_clear) = (self.runs.entry(table.id).or_default(), kind == CLEAR);

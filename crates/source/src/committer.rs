@@ -17,6 +17,7 @@ use std::sync::Arc;
 use tidemark_catalog::{Catalog, CatalogCondition, CatalogOp, Source, SourceOp};
 use tidemark_protocol::write::{CommitRequest, PartitionReads, PartitionWrites, UPSERT};
 use tidemark_repr::{CollectionId, Datum, PartitionId, Row, SqlError, SqlResult, Timestamp, planted};
+use tidemark_runtime::pool::{self, Priority, TaskControl};
 
 use crate::batch::{Batch, BatchQueue};
 use crate::error::{SourceError, SourceResult};
@@ -35,7 +36,7 @@ fn build_view_error(error: SqlError) -> SourceError {
 
 /// The only writer of a source during one epoch.
 pub struct Committer<'a> {
-    clients: &'a Clients,
+    clients: &'a Arc<Clients>,
     source: &'a Source,
     /// The row that the last successful commit wrote.
     progress: Progress,
@@ -45,7 +46,7 @@ pub struct Committer<'a> {
 
 impl<'a> Committer<'a> {
     /// Starts the next epoch. Also returns a catalog that has all changes of the earlier epochs.
-    pub async fn start_epoch(clients: &'a Clients, source: &'a Source) -> SqlResult<(Self, Arc<Catalog>)> {
+    pub async fn start_epoch(clients: &'a Arc<Clients>, source: &'a Source) -> SqlResult<(Self, Arc<Catalog>)> {
         let snapshot = clients.reads.acquire_read_snapshot().await;
         let mut stored = Progress::read_table(&clients.peeks, source.progress_table, snapshot.timestamp).await?;
         let column_count = snapshot.catalog.require_item(source.progress_table)?.get_columns().len();
@@ -71,7 +72,14 @@ impl<'a> Committer<'a> {
     }
 
     async fn commit_batch(&mut self, batch: Batch) -> SourceResult<()> {
-        let Batch { changes, offset, upstream_time_us, last_transaction, state, mut operations } = batch;
+        let Batch { snapshots, mut changes, offset, upstream_time_us, last_transaction, state, mut operations } = batch;
+        if let Some(snapshots) = snapshots {
+            // If another committer writes the tables meanwhile, this batch conflicts.
+            let work = snapshots.reduce_changes(self.clients.clone());
+            let reduced = pool::spawn_task(TaskControl::new(Priority::Background), work).await?;
+            let later = std::mem::replace(&mut changes, reduced);
+            changes.append_changes(later)?;
+        }
         let (mut request, Source { name, version, .. }) = (changes.into_request(), self.source);
         let lacks_last_column = self.progress.lacks_last_column && state.is_none();
         if self.progress.lacks_last_column && state.is_some() {

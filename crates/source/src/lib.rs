@@ -10,6 +10,7 @@ mod changes;
 mod committer;
 mod counter;
 mod definition;
+mod difference;
 mod error;
 mod postgres;
 mod progress;

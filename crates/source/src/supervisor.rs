@@ -160,7 +160,7 @@ async fn supervise_sources(clients: Arc<Clients>) {
     }
 }
 
-async fn run_source(clients: &Clients, source: &Source) {
+async fn run_source(clients: &Arc<Clients>, source: &Source) {
     clients.control.wait_until_published(clients.control.get_metadata().timestamp).await;
     let mut backoff = RESTART_BACKOFF;
     loop {
@@ -172,7 +172,7 @@ async fn run_source(clients: &Clients, source: &Source) {
 }
 
 /// Runs `source` until its first failure, which it stores. Any progress resets `backoff`.
-async fn run_epoch(clients: &Clients, source: &Source, backoff: &mut Backoff) -> SqlResult<()> {
+async fn run_epoch(clients: &Arc<Clients>, source: &Source, backoff: &mut Backoff) -> SqlResult<()> {
     let (mut committer, catalog) = Committer::start_epoch(clients, source).await?;
     let source = catalog.get_sources().require_version(&source.name, source.version)?;
     let progress = committer.get_progress().clone();

@@ -37,8 +37,8 @@ use self::slots::{REFRESH_REMEDY, SystemIdentity, acquire_slot, check_slot, drop
 use self::snapshot::Snapshot;
 use self::stream::{Checkpoint, StreamReader, send_feedback};
 use self::tables::Tables;
-use crate::changes::Changes;
 use crate::definition::OfferedTables;
+use crate::difference::TableSnapshots;
 use crate::error::{SourceError, SourceResult};
 use crate::supervisor::Epoch;
 
@@ -72,7 +72,7 @@ pub async fn drop_all_slots(credentials: &Credentials, token: u64) -> SqlResult<
 /// The rows of the tables `ids` at `position`, with the state that they require.
 struct PendingSnapshot<'a> {
     tables: Tables<'a>,
-    changes: Changes,
+    rows: TableSnapshots,
     position: Lsn,
     ids: BTreeSet<CollectionId>,
 }
@@ -136,12 +136,9 @@ impl<'a> Connector<'a> {
         tracing::info!(source = source.name, table_count = ids.len(), %position, "reading a snapshot of the upstream");
         metrics::counter!("tidemark_source_table_snapshots_total", "source" => source.name.clone())
             .increment(ids.len() as u64);
-        Ok(PendingSnapshot {
-            tables,
-            changes: snapshot.read_tables(self.credentials, &definitions).await?,
-            position,
-            ids,
-        })
+        let changes = snapshot.read_tables(self.credentials, &definitions).await?;
+        let rows = TableSnapshots { tables: definitions.into_iter().map(|(item, _)| item).collect(), changes };
+        Ok(PendingSnapshot { tables, rows, position, ids })
     }
 
     /// Queues batches from the checkpoint on, until the returned tables need a snapshot.

@@ -18,8 +18,10 @@ pub const MAX_UNRESERVED_BYTES: usize = 1 << 20;
 /// A value is in the message, in the packed row and in the batch at once.
 const COPY_COUNT: usize = 3;
 const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
-/// The bytes of a `CopyData` up to and including the kind of its replication message.
-const REPLICATION_HEADER_BYTES: usize = 31;
+/// The position of the kind of a replication message in its `CopyData`.
+const KIND_OFFSET: usize = 30;
+/// The bytes of a `CopyData` up to and including the table of its change.
+const CHANGE_HEADER_BYTES: usize = KIND_OFFSET + 1 + size_of::<u32>();
 
 pub struct Receiver {
     stream: ReadHalf<Box<dyn Transport>>,
@@ -101,15 +103,37 @@ impl Receiver {
 
     /// Receives the next message that is not informational. `None` is `CopyBothResponse`, which the codec does not know. Cancel safe.
     pub(super) async fn receive_message(&mut self, silence_timeout: Duration) -> SqlResult<Option<Message>> {
+        self.receive_filtered_message(silence_timeout, |_| false).await
+    }
+
+    /// Discards the rows of the change of `length` bytes that starts the buffer, and returns its message without them.
+    fn discard_rows(&mut self, length: usize) -> SqlResult<Option<Message>> {
+        let mut header = BytesMut::from(&self.buffer[..CHANGE_HEADER_BYTES]);
+        header[1..5].copy_from_slice(&(CHANGE_HEADER_BYTES as u32 - 1).to_be_bytes());
+        self.discarded_bytes = length;
+        self.discard_buffered_bytes();
+        Message::parse(&mut header).map_err(build_connection_error)
+    }
+
+    async fn receive_filtered_message(
+        &mut self,
+        silence_timeout: Duration,
+        is_ignored: impl Fn(u32) -> bool,
+    ) -> SqlResult<Option<Message>> {
         self.has_timed_out = false;
         loop {
             let (tag, length) = self.parse_header()?.unwrap_or_default();
-            let is_large = length > MAX_UNRESERVED_BYTES && self.buffer.len() >= REPLICATION_HEADER_BYTES;
+            let is_large = length > MAX_UNRESERVED_BYTES && self.buffer.len() >= CHANGE_HEADER_BYTES;
+            let kind = (is_large && (tag, self.buffer[5]) == (b'd', b'w')).then(|| self.buffer[KIND_OFFSET]);
             // Any upstream role can emit a logical message of 1 GB. A marker is never that large.
-            if is_large && (tag, self.buffer[5], self.buffer[REPLICATION_HEADER_BYTES - 1]) == (b'd', b'w', b'M') {
+            if kind == Some(b'M') {
                 self.discarded_bytes = length;
                 self.discard_buffered_bytes();
                 continue;
+            } else if matches!(kind, Some(b'I' | b'U' | b'D'))
+                && is_ignored((&self.buffer[KIND_OFFSET + 1..]).get_u32())
+            {
+                return self.discard_rows(length);
             } else if is_large {
                 Box::pin(self.reserve_message(length)).await?;
             } else {
@@ -146,9 +170,10 @@ impl Receiver {
         }
     }
 
-    /// Receives the next message of a replication stream. Cancel safe.
-    pub async fn receive_copy_data(&mut self) -> SqlResult<Bytes> {
-        match self.receive_message(SILENCE_TIMEOUT).await? {
+    /// Receives the next message of a replication stream. A large change has no rows if the object identifier of its table
+    /// `is_ignored`. Cancel safe.
+    pub async fn receive_copy_data(&mut self, is_ignored: impl Fn(u32) -> bool) -> SqlResult<Bytes> {
+        match self.receive_filtered_message(SILENCE_TIMEOUT, is_ignored).await? {
             Some(Message::CopyData(body)) => Ok(body.into_bytes()),
             _ => Err(build_connection_error("the upstream has ended the replication stream")),
         }
@@ -180,7 +205,7 @@ mod tests {
                 upstream.write_u8(byte).await.unwrap();
             }
         };
-        assert_eq!(tokio::join!(receiver.receive_copy_data(), write_slowly).0.unwrap()[25], b'I');
+        assert_eq!(tokio::join!(receiver.receive_copy_data(|_| false), write_slowly).0.unwrap()[25], b'I');
         assert!(receiver.receive_row(SILENCE_TIMEOUT).await.is_err() && receiver.has_timed_out());
     }
 
@@ -188,7 +213,10 @@ mod tests {
     async fn a_large_logical_message_is_discarded_without_being_buffered() {
         let (mut receiver, mut upstream) = create_receiver();
         let bytes = [encode_copy_data(b'M', 4 * MAX_UNRESERVED_BYTES), encode_copy_data(b'I', 0)].concat();
-        assert_eq!(tokio::join!(receiver.receive_copy_data(), upstream.write_all(&bytes)).0.unwrap()[25], b'I');
+        assert_eq!(
+            tokio::join!(receiver.receive_copy_data(|_| false), upstream.write_all(&bytes)).0.unwrap()[25],
+            b'I'
+        );
         assert!(receiver.buffer.capacity() < MAX_UNRESERVED_BYTES);
     }
 }

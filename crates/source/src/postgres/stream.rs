@@ -29,6 +29,7 @@ use super::visibility::{Visibility, fetch_later_position};
 use super::{MARKER_PREFIX, PendingSnapshot};
 use crate::batch::{Batch, BatchQueue};
 use crate::changes::Changes;
+use crate::difference::TableSnapshots;
 use crate::error::SourceResult;
 use crate::supervisor::read_clock_us;
 
@@ -70,7 +71,8 @@ pub struct StreamReader<'a, 'b> {
     /// The tables and the changes after `checkpoint`.
     tables: Tables<'a>,
     changes: Changes,
-    /// The position and the tables of a snapshot in `changes`. Nothing is queued until the other tables have reached it.
+    snapshot_rows: Option<TableSnapshots>,
+    /// The position and the tables of `snapshot_rows`. Nothing is queued until the other tables have reached it.
     snapshot: Option<(Lsn, BTreeSet<CollectionId>)>,
     relations: BTreeMap<u32, Relation>,
     /// `None` for a table whose changes are ignored.
@@ -101,9 +103,9 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         snapshot: Option<PendingSnapshot<'a>>,
         replay: Replay<'b>,
     ) -> Self {
-        let (tables, changes, snapshot) = match snapshot {
-            Some(PendingSnapshot { tables, changes, position, ids }) => (tables, changes, Some((position, ids))),
-            None => (checkpoint.tables.clone(), Changes::default(), None),
+        let (tables, snapshot_rows, snapshot) = match snapshot {
+            Some(PendingSnapshot { tables, rows, position, ids }) => (tables, Some(rows), Some((position, ids))),
+            None => (checkpoint.tables.clone(), None, None),
         };
         Self {
             queue,
@@ -112,7 +114,8 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             last_transaction: checkpoint.last_transaction,
             checkpoint,
             tables,
-            changes,
+            changes: Changes::default(),
+            snapshot_rows,
             snapshot,
             relations: BTreeMap::new(),
             converters: BTreeMap::new(),
@@ -131,7 +134,10 @@ impl<'a, 'b> StreamReader<'a, 'b> {
     /// Queues batches until some tables need a snapshot, and returns those. It discards what follows the checkpoint.
     pub async fn read_stream(mut self, receiver: &mut Receiver) -> SourceResult<BTreeSet<CollectionId>> {
         loop {
-            let bytes = receiver.receive_copy_data().await?;
+            // A shared reference would not be `Send`.
+            let reader = &mut self;
+            let bytes =
+                receiver.receive_copy_data(move |oid| reader.is_replaying() || !reader.is_followed(oid)).await?;
             let step = self.handle_message(parse_message(&bytes)?, receiver.has_buffered_message()).await?;
             if let ControlFlow::Break(mut stale_tables) = step {
                 stale_tables.extend(self.snapshot.into_iter().flat_map(|(_, ids)| ids));
@@ -140,8 +146,12 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         }
     }
 
+    fn is_replaying(&self) -> bool {
+        self.transaction.is_some_and(|(_, is_replayed)| is_replayed)
+    }
+
     async fn handle_message(&mut self, message: StreamMessage<'_>, has_more_input: bool) -> SourceResult<Step> {
-        let is_replayed = self.transaction.is_some_and(|(_, is_replayed)| is_replayed);
+        let is_replayed = self.is_replaying();
         match message {
             StreamMessage::Begin(transaction) => {
                 let is_replayed = self.replay.begin_transaction(transaction)?;
@@ -315,6 +325,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             (std::mem::take(&mut self.changes), self.last_transaction.map(|last| last.to_string()));
         let mut batch =
             Batch { changes, offset: position.to_string(), upstream_time_us, last_transaction, ..Batch::default() };
+        batch.snapshots = self.snapshot_rows.take();
         self.tables.complete_batch(&mut batch);
         if batch.state.is_some() {
             self.checkpoint.tables = self.tables.clone();

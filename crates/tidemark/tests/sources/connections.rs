@@ -68,9 +68,8 @@ async fn a_read_does_not_wait_forever_for_a_connection_that_has_stopped_answerin
     result.unwrap();
 }
 
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn a_row_that_does_not_fit_the_frontend_stops_the_source_and_a_foreign_message_does_not() {
+/// Follows the table `notes` with a frontend that cannot receive a row of 60 MB.
+async fn start_with_small_frontend() -> Fixture {
     let flags = [
         "--coordinators=1",
         "--frontends=1",
@@ -81,6 +80,24 @@ async fn a_row_that_does_not_fit_the_frontend_stops_the_source_and_a_foreign_mes
     let scripts = ["CREATE TABLE notes (id int PRIMARY KEY, body text)", PUBLISH_ALL];
     let fixture = Fixture::connect_systems(TestCluster::start(&flags), Upstream::start(""), &scripts).await;
     fixture.create_source().await;
+    fixture
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_row_of_any_size_is_ignored_in_a_table_that_the_source_does_not_follow() {
+    let fixture = start_with_small_frontend().await;
+    let changes = "CREATE TABLE files (body text); ALTER TABLE files REPLICA IDENTITY FULL;
+        INSERT INTO files VALUES (repeat('x', 60000000)); INSERT INTO notes VALUES (1, repeat('x', 2000000));
+        UPDATE files SET body = repeat('y', 60000000); DELETE FROM files; INSERT INTO notes VALUES (2, 'last')";
+    fixture.check_change(changes, "SELECT id, md5(body) FROM notes").await;
+    assert_eq!((fixture.count_failures().await, fixture.count_table_snapshots().await), (0.0, 1.0));
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_row_that_does_not_fit_the_frontend_stops_the_source_and_a_foreign_message_does_not() {
+    let fixture = start_with_small_frontend().await;
     let (message, query) =
         ("SELECT pg_logical_emit_message(true, 'other', repeat('x', 60000000))", "SELECT id, md5(body) FROM notes");
     fixture.check_change(&format!("{message}; INSERT INTO notes VALUES (1, repeat('x', 5000000))"), query).await;

@@ -1,4 +1,4 @@
-//! Faults at the start of a snapshot.
+//! Faults at the start of a snapshot, and the memory of its commit.
 
 use super::*;
 
@@ -35,4 +35,41 @@ async fn a_snapshot_starts_again_if_its_exporting_connection_ends() {
     assert_eq!(upstream.query_rows(&format!("SELECT pg_terminate_backend({exporter_id}, 60000)")).await, ["t"]);
     query_rows(&lock_holder, "COMMIT").await;
     fixture.check_change("UPDATE docks SET load = load + 1", "TABLE docks").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_snapshot_needs_no_memory_for_a_second_copy_of_unchanged_rows() {
+    let flags = [
+        "--coordinators=1",
+        "--frontends=1",
+        "--ingest-workers=1",
+        "--clusters=1",
+        "--set=coordinator.default-history=2s",
+        "--set=ingest.memory-limit-bytes=268435456",
+    ];
+    let tables = "CREATE TABLE notes (id int PRIMARY KEY, body text); CREATE TABLE scans (LIKE notes);
+        ALTER TABLE scans REPLICA IDENTITY FULL";
+    let fixture =
+        Fixture::connect_systems(TestCluster::start(&flags), Upstream::start(""), &[tables, PUBLISH_ALL]).await;
+    fixture.create_source().await;
+    let query = "SELECT count(*), sum(id), sum(id * ascii(body)) FROM notes
+        UNION ALL SELECT count(*), sum(id), sum(id * ascii(body)) FROM scans";
+    for start in [0, 1000, 2000, 3000] {
+        for (table, id) in [("notes", format!("{start} + n")), ("scans", "n".into())] {
+            let insert =
+                format!("INSERT INTO {table} SELECT {id}, repeat('x', 10000) FROM generate_series(1, 1000) AS n");
+            fixture.check_change(&insert, &format!("SELECT count(*) FROM {table}")).await;
+        }
+    }
+    // Only a snapshot can bring these changes.
+    let changes = "DELETE FROM notes WHERE id < 5; UPDATE notes SET body = 'y' WHERE id < 9; INSERT INTO notes VALUES (0, 'z');
+        DELETE FROM scans WHERE id = 1 OR ctid = (SELECT min(ctid) FROM scans WHERE id = 2); INSERT INTO scans SELECT * FROM scans WHERE id = 3";
+    fixture
+        .commit_during_outage(&["SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots", changes])
+        .await;
+    fixture.wait_for_error("stopped", &["REFRESH"]).await;
+    query_rows(&fixture.client, "ALTER SOURCE tms REFRESH").await;
+    fixture.check_change("", query).await;
+    fixture.check_change("DELETE FROM scans WHERE id < 5", query).await;
 }
