@@ -31,6 +31,8 @@ const MAX_SETTING_BYTES: usize = 64 << 10;
 pub struct Values {
     /// `transaction_isolation`.
     pub isolation: Isolation,
+    /// Whether a statement has set `isolation` for the session, rather than the role or a connection option.
+    is_isolation_chosen: bool,
     /// `statement_timeout`.
     pub statement_timeout: Option<Duration>,
     /// `idle_in_transaction_session_timeout`.
@@ -59,6 +61,7 @@ impl Values {
         let texts = [("session_authorization", user.name.as_str()), ("is_superuser", format_boolean(is_superuser))];
         Self {
             isolation: Isolation::StrictSerializable,
+            is_isolation_chosen: false,
             statement_timeout: None,
             idle_in_transaction_timeout: Some(Duration::from_secs(60)),
             tcp_user_timeout: Some(DEFAULT_TCP_USER_TIMEOUT),
@@ -164,6 +167,8 @@ pub struct Settings {
     initial: Arc<Values>,
     /// The values that the client was last told.
     reported: Option<SettingsSnapshot>,
+    /// Whether a statement has chosen the session's isolation since then.
+    has_unreported_choice: bool,
 }
 
 impl Settings {
@@ -176,16 +181,21 @@ impl Settings {
     pub fn new(initial: Values) -> Self {
         let initial = Arc::new(initial);
         let state = SettingsSnapshot { current: initial.clone(), committed: initial.clone() };
-        Self { state, rollback_state: None, initial, reported: None }
+        Self { state, rollback_state: None, initial, reported: None, has_unreported_choice: false }
     }
 
     /// Sets `name` to `text`, or to its initial value. A local value ends with the transaction.
     pub fn set_value(&mut self, name: &str, text: Option<&str>, is_local: bool) -> SqlResult<()> {
+        let is_reset = text.is_none();
         let text = text.unwrap_or_else(|| self.initial.get_text(name).unwrap_or_default());
         let mut state = self.state.clone();
         Arc::make_mut(&mut state.current).set_text(name, text)?;
         if !is_local {
             Arc::make_mut(&mut state.committed).set_text(name, text)?;
+            if name == ISOLATION_SETTING {
+                Arc::make_mut(&mut state.committed).is_isolation_chosen = !is_reset;
+                self.has_unreported_choice |= !is_reset;
+            }
         }
         self.restore_snapshot(state);
         Ok(())
