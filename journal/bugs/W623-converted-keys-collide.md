@@ -16,3 +16,6 @@ existing table with a `regproc` key stops, and must be added again.
 
 **Test.** `keys_that_are_equal_only_in_utf8_stop_the_source` and `overloaded_functions_in_a_key_stay_distinct_rows` in
 `crates/tidemark/tests/sources/encodings.rs`. They fail on 86331099.
+
+**A misleading error.** After the upgrade, that table reported a changed primary key, and advised undoing the change upstream. It now names the `regproc` key, and the steps that help
+(`a_key_that_an_earlier_release_has_accepted_is_refused_with_its_cause`).

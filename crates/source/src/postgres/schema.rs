@@ -260,6 +260,17 @@ impl TableDescription {
                 .map(|index| truncate_name(&original.columns[*index].name))
                 .eq(key_columns.iter().map(|index| columns[*index].name.as_str()))
         {
+            let own_names =
+                Vec::from_iter(original.key_columns.iter().map(|index| truncate_name(&original.columns[*index].name)));
+            if self.key_names.iter().eq(&own_names) {
+                let message = format!(
+                    "the key of the upstream table {} has a regproc or regoper column, whose text is not unique",
+                    self.name
+                );
+                let remedy =
+                    "Set REPLICA IDENTITY FULL upstream, drop the table here and run ALTER SOURCE ... ADD TABLES.";
+                return Err(SourceError::new_fatal(message, remedy));
+            }
             return Err(report("its primary key or replica identity has changed".into()));
         }
         let mut table = original.clone();
@@ -322,5 +333,16 @@ mod tests {
         let item = catalog.find_item(DEFAULT_SCHEMA, "docks").unwrap();
         assert!(current.is_continued_by(&current, item, None));
         assert!(!earlier.is_continued_by(&current, item, None));
+    }
+
+    #[test]
+    fn a_key_that_an_earlier_release_has_accepted_is_refused_with_its_cause() {
+        let (mut description, mut catalog) =
+            (serde_json::from_str::<TableDescription>(EARLIER_DESCRIPTION).unwrap(), Catalog::default());
+        let TableLayout { columns, key_columns } = description.build_layout().unwrap();
+        catalog.apply(&build_source_table(&description.name, "postgres", columns, key_columns).unwrap(), 0).unwrap();
+        description.columns[0].has_overloaded_names = true;
+        let error = description.plan_alterations(catalog.find_item(DEFAULT_SCHEMA, "docks").unwrap()).unwrap_err();
+        assert!(format!("{error:?}").contains("has a regproc or regoper column"), "{error:?}");
     }
 }
