@@ -5,4 +5,5 @@
 **Cause.** The OIDs are recovered by counting the constants of the stored plan. With two names, both assignments have the same counts, and only an equal plan
 breaks the tie. The first fix preferred the present OIDs, which is a wrong answer after a swap of the two schemas, so the tie now gives 0A000.
 
-**State.** Open. New views should record the OIDs in their environment.
+**State.** A view records these OIDs in its environment when it is created or upgraded, so no `ALTER` has to recover them. It stays open for the one upgrade from 86331099 or earlier, which stored only the plan.
+That needs data of such a release and a changed plan, so no script of `tests/known_issues` shows it.

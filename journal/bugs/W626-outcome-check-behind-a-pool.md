@@ -9,4 +9,4 @@ another client's new statement. Reading the identifier inside the writing transa
 
 **Fix.** The guide says that the check is wrong behind a pool, and names the remedy that needs none: a unique key, with which at most one of the original and its repetition commits.
 
-**Test.** None, because the server is unchanged.
+**State.** Open. `tests/known_issues/pooled_outcome_check_misses_commit.py` is its expected failure.

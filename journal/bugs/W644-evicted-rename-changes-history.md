@@ -14,3 +14,7 @@
 
 **Open.** A change that 86331099 had already evicted at the upgrade is not detected, because nothing records it. Refusing those times lost correct history
 ([D838](D838-upgrade-hides-history-of-replaced-view.md)).
+
+**No upgrade can detect it.** In history A, 86331099 creates `v (a, b)`, exchanges the two names with three renames, and runs `CREATE OR REPLACE` with the same query. In history B it creates `v (b, a)`, moves it between clusters
+as often, and runs the same replacement. Both a renamed column and a move are a `ReplaceDefinition`, and the archive has no names, so after the eviction both store the same view and the same rows. A rule that refuses A
+refuses B, which is D838. The bug needs data of that release, so no script of `tests/known_issues` shows it.

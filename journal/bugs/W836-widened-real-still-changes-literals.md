@@ -22,5 +22,16 @@
 conversion is outside the operator that has the literal, so the plans differ although the values are equal. `list_uncast_literals` skips a literal that `::` follows, and constant expressions are no candidates.
 Why the cast is omitted for the two array operators was not traced.
 
-**Status.** The set operations are fixed by 4f8884d3, which the test preceded. The other forms are open. `tests/known_issues/widened_real_changes_literals.py` is its expected failure. Inferring types from equal plans has now failed twice. The binder should
-record the position of each literal that it coerces to `real`, and the statement should be refused where a coerced constant has no position.
+The array operators had another cause: a polymorphic function records the types of its arguments before their conversion, `unknown` or `real`, so the plans differed in that alone.
+
+**Fix.** The set operations were fixed by 4f8884d3. The comparison now ignores those recorded types, and moves a conversion into the branches of `CASE` and `COALESCE`. It is no longer trusted
+to be complete: the folded plans before and after the change are compared, and the statement gives 0A000, naming the view or the check, if a float constant has lost its rounding to `real`, or a
+conversion to `real` that such a constant can reach has become one to `double precision` (`binder/inexact_constants.rs`). That covers `0.1::numeric`, `1 / 10.0`, a constant of another view, and a union of literals.
+
+**Rejected.** Recording the position of each coerced literal in the binder. In a set operation the coerced value is a column, which has no position, so the plans must be compared anyway.
+Counting only the conversions in operators that read no table missed `EXCEPT SELECT CASE ... FROM tariffs`.
+
+**Cost.** Those statements are refused until the constant has a cast; PostgreSQL refuses every such change under a view, but not under a check.
+Two more bindings for each dependent without an inexact literal. A `numeric` column or an expression of one follows the new type, as documented.
+
+**Test.** `a_widened_column_keeps_the_constants_of_a_view_or_is_refused` in `crates/tidemark/tests/live_changes/definitions.rs`.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use tidemark_catalog::Catalog;
-use tidemark_expr::{Finishing, RelationExpr};
+use tidemark_expr::{ContextValue, Finishing, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, WorkingSet};
 use tidemark_sql::gate_subqueries;
 use tidemark_sql::optimizer::{Analyzer, COLLECTION_ROW_COUNT, optimize, prune_columns};
@@ -184,6 +184,23 @@ impl PreparedQuery {
     /// [`StatementContext::system_rows`](crate::StatementContext::system_rows).
     pub fn get_system_relations(&self) -> &[String] {
         &self.system_relations
+    }
+
+    /// Returns the reads of the session's settings in the query.
+    pub fn list_setting_reads(&self) -> Vec<ContextValue> {
+        let mut reads = Vec::new();
+        let mut collect_read = |node: &ScalarExpr| {
+            if let ScalarExpr::Context(value @ (ContextValue::Setting { .. } | ContextValue::AllSettings)) = node {
+                reads.push(value.clone());
+            }
+        };
+        self.plan
+            .visit(&mut |operator| operator.list_scalars().iter().for_each(|scalar| scalar.visit(&mut collect_read)));
+        [&self.finishing.limit, &self.finishing.offset]
+            .into_iter()
+            .flatten()
+            .for_each(|scalar| scalar.visit(&mut collect_read));
+        reads
     }
 
     /// Returns whether the result depends on the read timestamp: on a collection or on `mz_now()`.

@@ -32,7 +32,7 @@ pub use binder::{append_view_changes, bind, bind_as_of, collect_read_set, is_wid
 pub use logical::gate::gate_subqueries;
 pub use parser::parse;
 pub use plan::{BindContext, BoundStatement, Plan};
-pub use system::{build_system_rows, get_system_columns, resolve_key_name};
+pub use system::{LOOKUP_SUFFIX, build_system_rows, get_system_columns, resolve_key_name};
 
 /// The PostgreSQL release whose dialect and catalog Tidemark follows.
 pub const SERVER_VERSION: &str = "15.0";

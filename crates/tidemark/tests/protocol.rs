@@ -351,6 +351,19 @@ fn a_portal_with_a_side_effect_has_the_rows_at_its_bind_and_the_effect_at_its_ex
 }
 
 #[test]
+fn a_portal_has_the_rows_at_its_bind_and_the_settings_at_its_execute() {
+    let cluster = TestCluster::start_small();
+    let (mut client, mut writer) = (connect_raw(&cluster), connect_raw(&cluster));
+    client.exchange_messages(&encode_query("CREATE TABLE tasks (n int); INSERT INTO tasks VALUES (1), (2)"));
+    client.list_results(&[encode_parse("sum", "SELECT sum(n) * current_setting('depot.factor')::int FROM tasks")]);
+    client.exchange_messages(&encode_query("BEGIN; SET depot.factor = 1"));
+    assert!(client.list_results(&[encode_bind("early", "sum")]).is_empty());
+    writer.exchange_messages(&encode_query("INSERT INTO tasks VALUES (4)"));
+    client.exchange_messages(&encode_query("SET depot.factor = 2"));
+    assert_eq!(client.list_results(&[encode_execute("early")]), ["6"]);
+}
+
+#[test]
 fn a_missing_name_is_no_proof_at_a_time_that_cannot_be_awaited() {
     let cluster = TestCluster::start_small();
     let mut client = connect_raw(&cluster);

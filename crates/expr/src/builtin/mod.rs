@@ -138,6 +138,11 @@ impl Builtin {
         exact_types.chain(&self.argument_types).copied().collect()
     }
 
+    /// Discards the types of polymorphic arguments. The result is only for comparisons, and must not be evaluated.
+    pub fn clear_argument_types(&mut self) {
+        self.argument_types = Box::default();
+    }
+
     /// Returns the signature of the overload, such as `abs(int4) -> int4`.
     pub fn get_declaration(&self) -> &'static str {
         self.definition.declaration

@@ -5,6 +5,7 @@
 //! guards among the operations. The session also binds the statements again before, which gives their own errors.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tidemark_catalog::{CatalogCapacity, CatalogOp};
@@ -31,6 +32,8 @@ use crate::statement::{Compiled, Parsed};
 
 /// Each further attempt of a replacement follows the commit of another one below the same view.
 const MAX_REPLANNING_ATTEMPTS: usize = 256;
+/// A hydrated definition serves within a second of its commit, unless its worker has failed since.
+const SERVING_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Session {
     /// Runs DDL, and commits the transaction if it is implicit and ends here.
@@ -104,11 +107,15 @@ impl Session {
         prepared: &Prepared,
         is_last: bool,
     ) -> SqlResult<(Arc<Compiled>, Option<u64>)> {
+        let earlier_catalog = self.ensure_snapshot().await?.catalog;
         let compiled = self.append_ddl(prepared, is_last).await?;
         let plan = get_ddl_plan(&compiled.action)?;
         let mut row_count = None;
         for step in &plan.steps {
-            row_count = Box::pin(self.run_ddl_step(step)).await?.filter(|_| plan.tag == "CREATE TABLE AS");
+            self.transaction.listed_catalog = Some(earlier_catalog.clone());
+            let result = Box::pin(self.run_ddl_step(step)).await;
+            self.transaction.listed_catalog = None;
+            row_count = result?.filter(|_| plan.tag == "CREATE TABLE AS");
         }
         Ok((compiled, row_count))
     }
@@ -196,11 +203,12 @@ impl Session {
         Ok(staging)
     }
 
-    /// Waits until the new definitions serve. They are committed, so no failure of this wait is an error.
+    /// Waits until the definitions that have hydrated serve. They are committed, so no failure of this wait is an error.
     async fn wait_until_serving(&mut self, staging: Option<Staging>) {
         if let Some(staging) = staging {
             let timestamp = self.frontend.node.control.get_published().timestamp;
-            self.connection.wait_for(self.frontend.source.wait_for_views(timestamp, staging.views.clone())).await.ok();
+            let wait = self.frontend.source.wait_for_views(timestamp, staging.list_hydrated_views());
+            self.connection.wait_for(tokio::time::timeout(SERVING_TIMEOUT, wait)).await.ok();
         }
     }
 
@@ -215,6 +223,7 @@ impl Session {
         let recording = work.record_ddl(&committed.catalog, &ddl.catalog, &context, &self.frontend.source);
         self.connection.wait_for(recording).await.map_err(|error| add_wait_cause(error, &report))??;
         self.transaction.pending_ddl = Some(ddl);
+        self.transaction.change_count += 1;
         Ok(())
     }
 

@@ -75,6 +75,11 @@ impl Session {
         if !ends_transaction {
             self.start_bound_queries().await?;
         }
+        if portal.early_start.is_some() {
+            Box::pin(self.refresh_early_start(portal)).await;
+        }
+        let compiled = &portal.prepared.compiled;
+        let command = compiled.as_session_command();
         self.mark_active(compiled);
         let source = match (std::mem::replace(&mut portal.state, PortalState::Finished(None)), command) {
             (PortalState::Unstarted, Some(command)) => self.execute_command(command, compiled).await?,
@@ -134,7 +139,8 @@ impl Session {
         if position == Position::Extended && !self.portals.is_last_described(portal) {
             portal.prepared.check_cached_description()?;
         }
-        let variable = self.may_change_columns(portal, position).then(|| portal.prepared.with_variable_columns());
+        let variable =
+            self.may_change_columns(portal, position).then(|| Arc::new(portal.prepared.with_variable_columns()));
         let (prepared, parameters) = (variable.as_ref().unwrap_or(&portal.prepared), &portal.parameters);
         if !matches!(&prepared.compiled.action, Action::Select(select) if select.is_deferrable()) {
             move_task(&self.frontend.foreground).await;
@@ -214,11 +220,16 @@ impl Session {
         &mut self,
         name: &str,
         source: &Arc<Compiled>,
-        prepared: &Prepared,
+        prepared: &Arc<Prepared>,
         parameters: &Row,
     ) -> SqlResult<()> {
         let rows = self.open_rows(prepared, parameters).await?;
         let mut cursor = Portal::new(Prepared::new(None, source.clone()), Row::EMPTY, Formats::default());
+        // The calls with side effects have run, and must not run twice.
+        if source.as_select().is_ok_and(|select| select.effects.is_empty()) {
+            cursor.early_start = self.record_early_start(prepared);
+            cursor.parameters = if cursor.early_start.is_some() { parameters.clone() } else { Row::EMPTY };
+        }
         cursor.actual_columns = Some(rows.columns.clone());
         cursor.state = PortalState::Running(rows);
         self.portals.insert_portal(name, cursor)?;

@@ -11,6 +11,7 @@ mod computation;
 mod contention;
 mod context;
 mod ddl;
+mod early_start;
 mod execute;
 mod extended;
 mod failed_statements;

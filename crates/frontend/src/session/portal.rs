@@ -13,6 +13,7 @@ use tidemark_repr::memory::MemoryReservation;
 use tidemark_repr::{Column, Datum, Row, SqlError, SqlResult, SqlState};
 
 use super::Session;
+use super::early_start::EarlyStart;
 use super::prepare::Prepared;
 use super::streamed_results::ResultStream;
 use super::transaction::Block;
@@ -36,6 +37,8 @@ pub struct Portal {
     pub has_named_statement: bool,
     /// The result columns, once the statement has started to return rows.
     pub actual_columns: Option<Arc<[Column]>>,
+    /// Present until the client asks for the first row of a query that has run, if that reads settings.
+    pub early_start: Option<Box<EarlyStart>>,
     /// Covers `parameters` once the portal belongs to a session.
     memory: MemoryReservation,
     /// The number of portals that the session had opened before this one.
@@ -64,6 +67,7 @@ impl Portal {
             state: PortalState::Unstarted,
             has_named_statement: false,
             actual_columns: None,
+            early_start: None,
             memory: MemoryReservation::default(),
             sequence_number: 0,
             creation_time_us: 0,
@@ -242,13 +246,14 @@ impl Session {
                 |error: &&SqlError| error.state == SqlState::QUERY_CANCELED || self.connection.is_fatal();
             let interruption = result.as_ref().err().filter(is_interruption).cloned();
             portal.state = result.map_or_else(PortalState::Failed, PortalState::Running);
+            portal.early_start = self.record_early_start(&portal.prepared);
             self.portals.restore_portal(&name, portal);
             interruption.map_or(Ok(()), Err)?;
         }
         Ok(())
     }
 
-    async fn open_bound_query(&mut self, prepared: &Prepared, parameters: &Row) -> SqlResult<RowSource> {
+    pub(super) async fn open_bound_query(&mut self, prepared: &Prepared, parameters: &Row) -> SqlResult<RowSource> {
         if self.needs_revocation_check() {
             self.wait_and_fail_if_revoked(prepared).await?;
         }
@@ -373,6 +378,7 @@ impl Session {
         row_count: usize,
         timeout: Option<Duration>,
     ) -> SqlResult<VecDeque<Row>> {
+        self.refresh_early_start(portal).await;
         let source = match &mut portal.state {
             PortalState::Running(source) => source,
             PortalState::Finished(_) => return Ok(VecDeque::new()),

@@ -325,7 +325,12 @@ impl Session {
     /// Returns the rows of the system relations that `query` reads.
     pub(super) async fn load_system_rows(&mut self, query: &PreparedQuery, catalog: &Catalog) -> SqlResult<SystemRows> {
         let mut system_rows = Vec::new();
-        for name in query.get_system_relations() {
+        let listed_catalog = self.transaction.listed_catalog.clone();
+        for plan_name in query.get_system_relations() {
+            let (name, catalog) = match plan_name.strip_suffix(tidemark_sql::LOOKUP_SUFFIX) {
+                Some(name) => (name, catalog),
+                None => (plan_name.as_str(), listed_catalog.as_deref().unwrap_or(catalog)),
+            };
             let rows = match tidemark_sql::build_system_rows(catalog, name, &self.settings.bind_context.user.name) {
                 Some(rows) => rows,
                 None if name == "pg_catalog.pg_cursors" => self.portals.build_cursor_rows(),
@@ -344,7 +349,7 @@ impl Session {
                     self.connection.wait_for(Box::pin(rows)).await??
                 }
             };
-            system_rows.push((name.clone(), rows));
+            system_rows.push((plan_name.clone(), rows));
         }
         Ok(system_rows)
     }

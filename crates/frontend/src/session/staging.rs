@@ -21,8 +21,6 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(STAGING_LEASE_MS / 4);
 pub(super) struct Staging {
     control: ControlClient,
     token: u64,
-    /// All materialized views that the transaction replaces.
-    pub views: BTreeSet<CollectionId>,
     staged_views: Vec<StagedView>,
     /// The catalog after the transaction.
     next_catalog: Catalog,
@@ -55,7 +53,7 @@ impl Staging {
                 staged_views.push(StagedView::new(token, item, &next, refuses_errors));
             }
         }
-        Ok(Some(Self { control: control.clone(), token, views, staged_views, next_catalog: next.without_history() }))
+        Ok(Some(Self { control: control.clone(), token, staged_views, next_catalog: next.without_history() }))
     }
 
     /// Waits until the staged definitions can take over, or until `operations` can no longer commit. The error of a view is
@@ -99,6 +97,11 @@ impl Staging {
             Err(error) if error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => Err(error),
             _ => Ok(()),
         }
+    }
+
+    /// Lists the views that hydrate before the commit. The others can take any time after it.
+    pub fn list_hydrated_views(&self) -> Vec<CollectionId> {
+        self.staged_views.iter().map(|view| view.item.id).collect()
     }
 
     /// Returns the operation with which the commit claims the staged generations.

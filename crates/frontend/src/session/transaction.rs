@@ -78,7 +78,11 @@ pub struct TransactionState {
     pub has_read: bool,
     /// Whether a statement that writes rows has run.
     pub has_written: bool,
+    /// The number of writes and DDL statements so far. `ROLLBACK TO` keeps it.
+    pub(super) change_count: u64,
     pub pending_ddl: Option<PendingDdl>,
+    /// During a step of DDL, the catalog before its statement. The system relations of `CREATE TABLE AS` list that one.
+    pub(super) listed_catalog: Option<Arc<tidemark_catalog::Catalog>>,
     /// The earlier attempts of this transaction. Dropping it releases the reservation.
     pub(super) retried_block: Option<Box<ConflictedBlock>>,
     /// The tables to which its writes have been admitted.

@@ -249,6 +249,7 @@ impl Session {
         };
         let clock = self.ensure_work().get_scheduled_clock().unwrap_or(snapshot.timestamp);
         self.transaction.has_written = true;
+        self.transaction.change_count += 1;
         self.transaction.record_names(&compiled.read_set);
         let (values, parameters, report) = (borrow_context!(self, clock), parameters.unpack(), WaitReport::default());
         let context = build_statement_context(&self.frontend, &snapshot, &parameters, &values, &system_rows, &report);

@@ -174,7 +174,7 @@ impl Query {
         }
         Self::new(QueryBody::Select(Box::new(Select {
             items: expressions.into_iter().map(|expression| SelectItem { expression, alias: None }).collect(),
-            from: vec![TableRef::Named { name, alias: None }],
+            from: vec![TableRef::Named { name, alias: None, number: EntryNumber(None) }],
             ..Select::default()
         })))
     }
@@ -239,9 +239,19 @@ pub(crate) struct Alias {
     pub columns: Vec<String>,
 }
 
+/// The position of a named entry of `FROM` among those of its text. Comparisons of syntax ignore it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct EntryNumber(pub Option<usize>);
+
+impl PartialEq for EntryNumber {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum TableRef {
-    Named { name: ObjectName, alias: Option<Alias> },
+    Named { name: ObjectName, alias: Option<Alias>, number: EntryNumber },
     Derived { query: Box<Query>, is_lateral: bool, alias: Option<Alias> },
     Function { call: Box<FunctionCall>, with_ordinality: bool, alias: Option<Alias> },
     Join(Box<Join>),

@@ -3,7 +3,7 @@
 //! No action rewrites a stored row. A new constraint is validated by a query in the same transaction, so a concurrent write that
 //! violates it conflicts with the commit. A write that commits later has the table's revision among its conditions.
 
-use tidemark_catalog::{Catalog, CatalogOp, Item, StoredExpr, Table};
+use tidemark_catalog::{Catalog, CatalogOp, Check, Item, StoredExpr, Table};
 use tidemark_expr::{RelationExpr, ScalarExpr, quote_identifier};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult, SqlState};
 
@@ -186,7 +186,7 @@ impl Binder<'_> {
             );
         }
         if has_widened_real(&before.columns, &table.columns) {
-            self.keep_table_literal_types(item, &before, table, index);
+            self.keep_table_literal_types(item, &before, table, index)?;
         }
         let checks = self.rebind_table(item, table)?.checks.into_iter();
         let checks =
@@ -195,7 +195,7 @@ impl Binder<'_> {
     }
 
     /// Keeps the values of the literals in `table`, which is `before` with `double precision` for the `real` column `index`.
-    fn keep_table_literal_types(&self, item: &Item, before: &Table, table: &mut Table, index: usize) {
+    fn keep_table_literal_types(&self, item: &Item, before: &Table, table: &mut Table, index: usize) -> SqlResult<()> {
         let bind_check = |table: &Table, sql: &str| {
             let mut binder = Binder::new(self.catalog.create_nested(self.context, &[]), self.context, "");
             let predicate =
@@ -203,8 +203,11 @@ impl Binder<'_> {
             Some(RelationExpr::new_unit().map(vec![predicate.ok()?]))
         };
         let after = table.clone();
-        for StoredExpr { sql, .. } in table.checks.iter_mut().map(|check| &mut check.predicate) {
-            if let Some(rewritten) = add_real_casts(sql, |sql| bind_check(before, sql), |sql| bind_check(&after, sql)) {
+        for Check { name, predicate: StoredExpr { sql, .. } } in &mut table.checks {
+            let owner = format_args!("check constraint \"{name}\"");
+            if let Some(rewritten) =
+                add_real_casts(sql, owner, |sql| bind_check(before, sql), |sql| bind_check(&after, sql))?
+            {
                 *sql = rewritten;
             }
         }
@@ -214,6 +217,7 @@ impl Binder<'_> {
         {
             sql.push_str("::real");
         }
+        Ok(())
     }
 
     fn bind_add_column(

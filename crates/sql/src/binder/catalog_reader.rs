@@ -30,6 +30,8 @@ pub(super) struct CatalogReader<'a> {
     read_set: Rc<RefCell<CatalogReadSet>>,
     /// Whether the statement is DDL.
     pub is_ddl: bool,
+    /// Whether the statement fills the table of `CREATE TABLE AS`.
+    pub fills_new_table: bool,
     has_lookups: Cell<bool>,
     /// Inside a stored definition, the relations that take precedence over the search path.
     inputs: &'a [ViewInput],
@@ -44,6 +46,7 @@ impl<'a> CatalogReader<'a> {
             context,
             read_set: Rc::default(),
             is_ddl: false,
+            fills_new_table: false,
             has_lookups: Cell::new(false),
             inputs: &[],
             schema_oids: None,
@@ -56,6 +59,7 @@ impl<'a> CatalogReader<'a> {
             inputs,
             read_set: self.read_set.clone(),
             is_ddl: self.is_ddl,
+            fills_new_table: self.fills_new_table,
             schema_oids: self.schema_oids,
             ..Self::new(self.catalog, context)
         }

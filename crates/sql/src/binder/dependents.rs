@@ -123,7 +123,7 @@ impl Binder<'_> {
             if impact > Impact::Owner {
                 check_has_environment(&item)?;
             }
-            let rewritten = needs_casts.then(|| self.keep_literal_types(before, &after, &item)).flatten();
+            let rewritten = if needs_casts { self.keep_literal_types(before, &after, &item)? } else { None };
             let kind = self.rebind_dependent(before, &after, rewritten.as_ref().unwrap_or(&item), impact)?;
             if let Some(kind) = kind.or(rewritten.map(|item| item.kind)) {
                 let operation = build_redefinition(&item, kind);
@@ -147,7 +147,8 @@ impl Binder<'_> {
     }
 
     /// Returns the view `item` with another text, if its literals need casts to have their values of `before` in `after`.
-    fn keep_literal_types(&self, before: &Catalog, after: &Catalog, item: &Item) -> Option<Item> {
+    fn keep_literal_types(&self, before: &Catalog, after: &Catalog, item: &Item) -> SqlResult<Option<Item>> {
+        let Some((text, ..)) = item.get_view_parts() else { return Ok(None) };
         let replace_text = |text: &str| {
             let mut item = item.clone();
             text.clone_into(item.get_view_source_mut()?.0);
@@ -155,11 +156,13 @@ impl Binder<'_> {
         };
         let bind_text =
             |catalog, text: &str| Some(bind_for_analysis(catalog, self.context, &replace_text(text)?).ok()?.0.plan);
-        replace_text(&add_real_casts(
-            item.get_view_parts()?.0,
+        let rewritten = add_real_casts(
+            text,
+            format_args!("view {}", item.name),
             |text| bind_text(before, text),
             |text| bind_text(after, text),
-        )?)
+        )?;
+        Ok(rewritten.and_then(|text| replace_text(&text)))
     }
 
     /// Returns the definition of the view `item` in the catalog `after`, if its stored one is no longer right.

@@ -12,6 +12,7 @@ use super::catalog_reader::CatalogReader;
 use super::grouping::Grouping;
 use super::scope::{Scope, ScopeColumn, ScopeRelation, find_column};
 use crate::BindContext;
+use crate::ast::{Alias, EntryNumber};
 use crate::logical::ColumnId;
 use crate::parser::parse_query_with_wildcard_ranges;
 
@@ -20,12 +21,21 @@ use crate::parser::parse_query_with_wildcard_ranges;
 pub(crate) struct QueryAnalysis {
     /// The tables whose primary key the query groups by in order to use their other columns.
     pub grouped_keys: BTreeSet<CollectionId>,
-    /// Whether a whole-row reference includes a column that is newer than the view.
-    pub reads_added_columns: bool,
+    /// The [numbers](EntryNumber) of the entries of `FROM` that no subquery can replace: the query reads an added column
+    /// through their whole row, or groups by their primary key in order to use their other columns.
+    pub table_entries: BTreeSet<usize>,
     /// The item of each column that the query reads directly.
     column_items: BTreeMap<ColumnId, CollectionId>,
+    /// The number of the entry that each column belongs to.
+    column_entries: BTreeMap<ColumnId, usize>,
+    /// The entries that have columns which are newer than the view.
+    widened_entries: BTreeSet<usize>,
     /// One column of each entry whose whole row is read. PostgreSQL needs the key for that even if all columns are grouped.
-    pub(super) whole_row_columns: Vec<ColumnId>,
+    whole_row_columns: Vec<ColumnId>,
+    /// The names of the relations whose whole row is read.
+    whole_row_names: BTreeSet<String>,
+    /// Each entry inside a join with an alias, and that alias.
+    joined_entries: Vec<(usize, Alias)>,
     /// The byte range of each wildcard in a select list.
     wildcard_ranges: Vec<Range<usize>>,
     /// The columns of those wildcards, by index, or `None` if one of them has no unambiguous name.
@@ -37,10 +47,44 @@ impl QueryAnalysis {
         self.column_items.extend(columns.iter().map(|column| (column.id, item)));
     }
 
+    pub(super) fn record_entry(&mut self, EntryNumber(number): EntryNumber, scope: &Scope) {
+        let (Some(number), [relation]) = (number, &scope.relations[..]) else { return };
+        self.column_entries.extend(relation.columns.iter().map(|column| (column.id, number)));
+        // Only qualified names reach the added columns.
+        self.widened_entries.extend((relation.columns.len() > scope.columns.len()).then_some(number));
+    }
+
+    /// Records the entries of the join with `alias` and `scope`, also those of the joins with an alias inside it.
+    pub(super) fn record_join_alias(&mut self, alias: &Alias, scope: &Scope) {
+        let first_columns = scope.relations.iter().filter_map(|relation| relation.columns.first());
+        let mut numbers =
+            BTreeSet::from_iter(first_columns.filter_map(|column| self.column_entries.get(&column.id)).copied());
+        let is_inner = |inner: &Alias| scope.relations.iter().any(|relation| relation.name.name == inner.name);
+        numbers.extend(self.joined_entries.iter().filter(|(_, inner)| is_inner(inner)).map(|(number, _)| *number));
+        self.joined_entries.extend(numbers.into_iter().map(|number| (number, alias.clone())));
+    }
+
+    /// Records a read of the whole row of the relation `name`, with its first column and its first added one.
+    pub(super) fn record_whole_row(&mut self, name: &str, first_id: Option<ColumnId>, added_id: Option<ColumnId>) {
+        self.whole_row_names.insert(name.to_owned());
+        self.whole_row_columns.extend(first_id);
+        self.table_entries.extend(added_id.and_then(|id| self.column_entries.get(&id)));
+    }
+
     pub(super) fn record_grouped_keys(&mut self, grouping: &Grouping<'_>) {
         let rows = self.whole_row_columns.iter().filter(|id| grouping.is_dependent_column(**id));
-        self.grouped_keys
-            .extend(grouping.dependent_columns.iter().chain(rows).filter_map(|id| self.column_items.get(id)));
+        let ids = grouping.dependent_columns.iter().chain(rows);
+        self.grouped_keys.extend(ids.clone().filter_map(|id| self.column_items.get(id)));
+        let numbers = ids.filter_map(|id| self.column_entries.get(id));
+        self.table_entries.extend(numbers.filter(|number| self.widened_entries.contains(number)));
+    }
+
+    /// Returns whether the added columns of the [`Self::table_entries`] would change the row or the column aliases of a join.
+    pub fn changes_aliased_join(&self) -> bool {
+        self.joined_entries.iter().any(|(number, alias)| {
+            self.table_entries.contains(number)
+                && (!alias.columns.is_empty() || self.whole_row_names.contains(&alias.name))
+        })
     }
 
     /// Returns the analyzed `text` with a list of columns instead of each wildcard in a select list, if there is such a list.
@@ -69,8 +113,7 @@ pub(crate) fn analyze_stored_query(
         binder.stored.is_existing_view = true;
         binder.stored.analysis = Some(QueryAnalysis { wildcard_ranges, ..QueryAnalysis::default() });
         binder.bind_typed_query(&query)?;
-        let reads_added_columns = !binder.stored.widened_inputs.is_empty();
-        Ok(binder.stored.analysis.take().map(|analysis| QueryAnalysis { reads_added_columns, ..analysis }))
+        Ok(binder.stored.analysis.take())
     });
     analysis.ok()?
 }

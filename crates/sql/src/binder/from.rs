@@ -47,7 +47,11 @@ impl Binder<'_> {
 
     fn bind_table_ref(&mut self, table: &TableRef) -> SqlResult<(Node, Scope)> {
         match table {
-            TableRef::Named { name, alias } => self.bind_named_table(name, alias.as_ref()),
+            TableRef::Named { name, alias, number } => {
+                let (node, scope) = self.bind_named_table(name, alias.as_ref())?;
+                self.stored.analysis.iter_mut().for_each(|analysis| analysis.record_entry(*number, &scope));
+                Ok((node, scope))
+            }
             TableRef::Derived { query, is_lateral, alias } => {
                 self.bind_derived_table(query, *is_lateral, alias.as_ref())
             }
@@ -88,7 +92,15 @@ impl Binder<'_> {
             Relation::System(relation) => {
                 let name = ObjectName { schema: Some(relation.schema.to_owned()), name: name.name.clone() };
                 self.record_system_use(relation, name.clone());
-                let (node, columns) = self.build_leaf(relation.build_plan(), &relation.columns, relation.get_key());
+                let mut plan = relation.build_plan();
+                if let RelationExpr::System { name, .. } = &mut plan
+                    && self.catalog.fills_new_table
+                    && self.macro_arguments.is_some()
+                {
+                    name.push_str(crate::LOOKUP_SUFFIX);
+                }
+                let (node, columns) = self.build_leaf(plan, &relation.columns, relation.get_key());
+                self.stored.type_lookup.record_entry(relation, &columns);
                 self.stored.system_oids.insert(columns[0].id, relation.oid);
                 Ok((node, self.build_input_scope(ScopeRelation { name, columns, primary_key: None }, alias)?))
             }
@@ -219,6 +231,13 @@ impl Binder<'_> {
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
         let (condition, mut scope) = self.bind_join_condition(join, left_scope, right_scope)?;
+        let filtered_ids = match join.operator {
+            JoinOperator::Inner => left_ids.start..right_ids.end,
+            JoinOperator::Left => right_ids.clone(),
+            JoinOperator::Right => left_ids.clone(),
+            JoinOperator::Full => 0..0,
+        };
+        self.stored.type_lookup.record_filter(&condition.conjuncts, |id| filtered_ids.contains(id));
         if preserves_right {
             self.mark_nullable(left_ids);
         }
@@ -228,6 +247,7 @@ impl Binder<'_> {
         if let Some(alias) = &join.alias {
             // A column that is added to the left input shifts the aliases of the right one.
             scope.columns.iter().take(alias.columns.len()).for_each(|column| self.record_column_use(column.id));
+            self.stored.analysis.iter_mut().for_each(|analysis| analysis.record_join_alias(alias, &scope));
             scope = Scope::new_derived(scope.columns, Some(alias))?;
         }
         Ok((build_join(join.operator, left, right, condition)?, scope))

@@ -1,14 +1,17 @@
 //! Adds `::real` to the literals of a stored text that took that type from a column which becomes `double precision`.
 //!
 //! Only binding decides the type of a literal. It is a `real` if the cast does not change the plan before the change.
+//! The plans are compared once more afterwards, and the change is refused if a constant would still lose its rounding.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidemark_catalog::Catalog;
-use tidemark_expr::{RelationExpr, ScalarExpr};
+use tidemark_expr::{Function, RelationExpr, ScalarExpr};
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Column, ScalarType};
+use tidemark_repr::{Column, Datum, ScalarType, SqlError, SqlResult};
 
+use super::inexact_constants::{count_constant_conversions, is_inexact};
 use crate::optimizer::optimize;
 use crate::parser::list_uncast_literals;
 
@@ -21,39 +24,78 @@ pub(super) fn has_widened_real(old: &[Column], new: &[Column]) -> bool {
 }
 
 /// Returns `text` with casts, if `bind_after` would give a literal another value than `bind_before` does. Both return `None`
-/// for an invalid text.
+/// for an invalid text. Fails with 0A000, which names the `owner` of the text, if no cast keeps the value of a constant.
 pub(super) fn add_real_casts(
     text: &str,
+    owner: std::fmt::Arguments<'_>,
     bind_before: impl Fn(&str) -> Option<RelationExpr>,
     bind_after: impl Fn(&str) -> Option<RelationExpr>,
-) -> Option<String> {
-    let candidates = Vec::from_iter(list_uncast_literals(text).into_iter().filter_map(select_cast));
-    if candidates.is_empty() {
-        return None;
+) -> SqlResult<Option<String>> {
+    let Some(before) = bind_before(text).map(fold_constants) else { return Ok(None) };
+    let rewritten = insert_equivalent_casts(text, &before, bind_before);
+    let after = bind_after(&rewritten).map(fold_constants);
+    if after.as_ref().is_some_and(|after| loses_rounding(&before, after)) {
+        return Err(SqlError::unsupported(format_args!("changing the value of a constant in {owner}"))
+            .with_detail("The constant has taken the type real from a column that becomes double precision.")
+            .with_hint("First cast the constant to real to keep its value, or to double precision."));
     }
-    let expected = bind_before(text).map(fold_constants)?;
+    Ok((rewritten != text && after != bind_after(text).map(fold_constants)).then_some(rewritten))
+}
+
+/// Returns `text` with each cast that leaves its folded plan equal to `expected`.
+fn insert_equivalent_casts(
+    text: &str,
+    expected: &RelationExpr,
+    bind_before: impl Fn(&str) -> Option<RelationExpr>,
+) -> String {
+    let candidates = Vec::from_iter(list_uncast_literals(text).into_iter().filter_map(select_cast));
     let (mut casts, mut pending) = (Vec::new(), vec![&candidates[..]]);
     // Halving takes few bindings for a long list of literals of one type.
-    while let Some(group) = pending.pop() {
+    while let Some(group) = pending.pop().filter(|group| !group.is_empty()) {
         charge_rows(text.len());
         let candidate = insert_casts(text, &[&casts[..], group].concat());
-        if bind_before(&candidate).map(fold_constants).as_ref() == Some(&expected) {
+        if bind_before(&candidate).map(fold_constants).as_ref() == Some(expected) {
             casts.extend(group);
         } else if group.len() > 1 {
             let (first, second) = group.split_at(group.len() / 2);
             pending.extend([second, first]);
         }
     }
-    let rewritten = insert_casts(text, &casts);
-    (bind_after(&rewritten).map(fold_constants) != bind_after(text).map(fold_constants)).then_some(rewritten)
+    insert_casts(text, &casts)
+}
+
+/// Returns whether the folded plan `before` rounds a constant to `real` that `after` converts to `double precision`.
+fn loses_rounding(before: &RelationExpr, after: &RelationExpr) -> bool {
+    let (old, new) = (count_floats(before), count_floats(after));
+    let get_growth = |bits: u64| new.get(&bits).unwrap_or(&0) - old.get(&bits).unwrap_or(&0);
+    let round_to_real = |bits: u64| f64::from(f64::from_bits(bits) as f32).to_bits();
+    new.keys().any(|bits| get_growth(*bits) > 0 && get_growth(round_to_real(*bits)) < 0)
+        || (count_constant_conversions(after, ScalarType::Float4)
+            < count_constant_conversions(before, ScalarType::Float4)
+            && count_constant_conversions(after, ScalarType::Float8)
+                > count_constant_conversions(before, ScalarType::Float8))
+}
+
+/// Returns how often each float, by its bits, occurs in the literals of `plan`.
+fn count_floats(plan: &RelationExpr) -> BTreeMap<u64, i64> {
+    let (mut datums, mut counts) = (Vec::new(), BTreeMap::new());
+    plan.visit(&mut |operator| {
+        operator
+            .list_scalars()
+            .into_iter()
+            .for_each(|scalar| scalar.visit(&mut |node| datums.extend(node.as_literal())))
+    });
+    while let Some(datum) = datums.pop() {
+        match datum {
+            Datum::Float(value) => *counts.entry(value.to_bits()).or_default() += 1,
+            other => datums.extend(other.as_array().into_iter().flatten()),
+        }
+    }
+    counts
 }
 
 /// Returns the cast for a number or an array that has another value as a `real` than as a `double precision`.
 fn select_cast((range, value): (Range<usize>, String)) -> Option<Cast> {
-    let is_inexact = |number: &str| {
-        let number = number.trim_matches([' ', '"']);
-        matches!((number.parse::<f32>(), number.parse::<f64>()), (Ok(narrow), Ok(wide)) if f64::from(narrow).total_cmp(&wide).is_ne())
-    };
     match value.trim().strip_prefix('{') {
         Some(elements) => elements.split([',', '}']).any(is_inexact).then_some((range.end, "::real[] ")),
         None => is_inexact(&value).then_some((range.end, "::real ")),
@@ -74,7 +116,39 @@ fn insert_casts(text: &str, casts: &[Cast]) -> String {
 /// Returns a form of `plan` that does not show where its constants are converted, which `UNION` does above their select list.
 fn fold_constants(mut plan: RelationExpr) -> RelationExpr {
     inline_constants(&mut plan);
-    optimize(plan, &Catalog::default())
+    visit_scalars_mut(&mut plan, push_cast_into_branches);
+    let mut plan = optimize(plan, &Catalog::default());
+    // A polymorphic function records whether its argument had a type before the conversion.
+    visit_scalars_mut(&mut plan, |node| {
+        if let ScalarExpr::Call { function: Function::Builtin(builtin), .. } = node {
+            builtin.clear_argument_types();
+        }
+    });
+    plan
+}
+
+fn visit_scalars_mut(plan: &mut RelationExpr, mut visitor: impl FnMut(&mut ScalarExpr)) {
+    plan.visit_mut(&mut |operator| {
+        operator.list_scalars_mut().into_iter().for_each(|scalar| scalar.visit_mut(&mut visitor))
+    });
+}
+
+/// Replaces a conversion of a `CASE` or a `COALESCE` to a float with the conversions of its results.
+fn push_cast_into_branches(node: &mut ScalarExpr) {
+    let ScalarExpr::Call { function: function @ Function::Cast(_), arguments } = node else { return };
+    if !matches!(function, Function::Cast(cast) if matches!(cast.to, ScalarType::Float4 | ScalarType::Float8)) {
+        return;
+    }
+    let branches = match &mut arguments[0] {
+        ScalarExpr::If { then, otherwise, .. } => vec![&mut **then, &mut **otherwise],
+        ScalarExpr::Coalesce(operands) => Vec::from_iter(operands),
+        _ => return,
+    };
+    for branch in branches {
+        *branch = ScalarExpr::new_call(function.clone(), vec![branch.take()]);
+        push_cast_into_branches(branch);
+    }
+    *node = arguments[0].take();
 }
 
 fn inline_constants(plan: &mut RelationExpr) {

@@ -98,6 +98,9 @@ impl Binder<'_> {
     /// Binds `query` as the input of another query.
     pub(super) fn bind_relation(&mut self, query: &Query) -> SqlResult<(Node, Vec<ScopeColumn>)> {
         let bound = self.bind_typed_query(query)?;
+        if query.has_finishing() {
+            self.stored.type_lookup.remove_outputs(&bound.columns);
+        }
         Ok(self.finish_query(bound))
     }
 

@@ -71,8 +71,11 @@ impl Binder<'_> {
                 |index| OrderItem { expression: build_field(index), descending: false, nulls_first: false };
             rewritten.order_by.extend(fields.map(|(index, _)| build_item(index)));
         }
-        let first_column = relation.columns.first().map(|column| column.id);
-        self.stored.analysis.iter_mut().for_each(|analysis| analysis.whole_row_columns.extend(first_column));
+        let ids = super::scope::list_ids(&relation.columns);
+        let added_id = ids.iter().copied().find(|id| self.stored.is_added_column(*id));
+        if let Some(analysis) = &mut self.stored.analysis {
+            analysis.record_whole_row(&name.name, ids.first().copied(), added_id);
+        }
         Ok(Some(rewritten))
     }
 

@@ -15,13 +15,16 @@ impl<'a> Binder<'a> {
     pub(super) fn bind_step(&mut self, step: &Step) -> SqlResult<Described> {
         match step {
             Step::FindViolation { table, violation } => self.bind_violation_query(*table, violation),
-            Step::InsertQuery { table, query, .. } => self.bind_write(&Write {
-                with: With::default(),
-                table: ObjectName::from(table),
-                alias: None,
-                action: WriteAction::Insert { columns: Vec::new(), source: Some(query.clone()), on_conflict: None },
-                returning: Vec::new(),
-            }),
+            Step::InsertQuery { table, query, .. } => {
+                self.catalog.fills_new_table = true;
+                self.bind_write(&Write {
+                    with: With::default(),
+                    table: ObjectName::from(table),
+                    alias: None,
+                    action: WriteAction::Insert { columns: Vec::new(), source: Some(query.clone()), on_conflict: None },
+                    returning: Vec::new(),
+                })
+            }
             Step::Apply(operation) => Ok((Plan::Ddl(self.finish_ddl(operation.clone().into(), "ALTER TABLE")?), None)),
             Step::CopyRows { source, target } => Ok((Plan::Insert(self.bind_row_copy(*source, target)?), None)),
             Step::MoveDependents { source, target } => {

@@ -37,6 +37,7 @@ pub(super) struct StoredState {
     pub system_relations: BTreeSet<ObjectName>,
     /// The object identifier of each entry of `FROM` that is a system relation, by its first column.
     pub system_oids: BTreeMap<ColumnId, u32>,
+    pub type_lookup: super::type_lookup::TypeLookup,
     /// The plain views that have been bound for this statement.
     views: BTreeMap<CollectionId, View>,
     /// For each of those views, the indexes of the columns that derive from a `name`.
@@ -81,18 +82,6 @@ impl StoredState {
         let later_indexes = item.as_table().map_or(0..0, |table| table.count_original_columns()..columns.len());
         self.later_columns.extend(later_indexes.map(|index| (columns[index].id, (item.id, index))));
     }
-
-    /// Returns whether the statement has the system relations of a driver's lookup of types, which no DDL changes. One that
-    /// covers range types also reads the fields of composite types, of which there are none.
-    fn is_type_lookup(&self) -> bool {
-        let is_read = |name: &str| self.system_relations.iter().any(|relation| relation.name == name);
-        is_read("pg_type")
-            && self.system_relations.iter().all(|relation| match relation.name.as_str() {
-                "pg_type" | "pg_range" | "pg_enum" | "pg_proc" | "pg_namespace" => true,
-                "pg_class" | "pg_attribute" => is_read("pg_range"),
-                _ => false,
-            })
-    }
 }
 
 impl Binder<'_> {
@@ -120,7 +109,7 @@ impl Binder<'_> {
     /// Returns what the statement has read from the catalog so far.
     pub(super) fn build_read_set(&self) -> CatalogReadSet {
         let mut read_set = self.catalog.get_read_set().clone();
-        if self.stored.is_type_lookup() && self.stored.read_items.is_empty() {
+        if self.stored.type_lookup.is_lookup() && self.stored.read_items.is_empty() {
             read_set.system_reads = SystemReads::Types;
         }
         read_set

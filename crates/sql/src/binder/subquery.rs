@@ -97,6 +97,7 @@ impl Binder<'_> {
             }
             Ok(())
         })?;
+        self.stored.type_lookup.record_filter(&plain, |id| input.list_columns().contains(id));
         self.protect_correlated_filter(&input, &mut plain)?;
         let mut node = input.filter(plain);
         for (steps, own_joins) in joins {

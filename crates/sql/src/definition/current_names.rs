@@ -6,7 +6,7 @@ use tidemark_catalog::{Catalog, Item, ViewEnvironment, ViewInput, format_name};
 use tidemark_expr::quote_identifier;
 
 use crate::ast::{Alias, ObjectName};
-use crate::binder::{analyze_stored_query, find_qualified_input, generate_name};
+use crate::binder::{QueryAnalysis, analyze_stored_query, find_qualified_input, generate_name};
 use crate::parser::{Reference, ReferencedNames, rewrite_references};
 use crate::system::find_schema_oid;
 
@@ -34,12 +34,43 @@ pub(crate) fn format_query(
     is_self_contained: bool,
 ) -> String {
     if !is_self_contained {
-        return rewrite_query(catalog, text, environment, AddedColumns::Visible);
+        return rewrite_query(catalog, text, environment, None);
     }
-    match expand_wildcards_for_tables(catalog, text, environment) {
-        Some(expanded) => rewrite_query(catalog, &expanded, environment, AddedColumns::Renamed(0)),
-        None => rewrite_query(catalog, text, environment, AddedColumns::Omitted),
+    let Some(analysis) = analyze_table_entries(catalog, text, environment) else {
+        return rewrite_query(catalog, text, environment, Some(&BTreeSet::new()));
+    };
+    match analysis.expand_wildcards(text).filter(|_| !analysis.changes_aliased_join()) {
+        Some(expanded) => rewrite_query(catalog, &expanded, environment, Some(&analysis.table_entries)),
+        None => UNPRINTABLE_QUERY.to_owned(),
     }
+}
+
+/// Stands for a query that only a text with the option `INPUT` can express. It fails when it is loaded, whereas an error
+/// here would fail every read of the system relation.
+const UNPRINTABLE_QUERY: &str = "SELECT * FROM \"an input has gained columns, so use SHOW CREATE for this view\"";
+
+/// Returns whether the stored `text` can have another meaning as a new query, because its inputs have gained columns.
+pub(crate) fn may_see_added_columns(catalog: &Catalog, text: &str, environment: &ViewEnvironment) -> bool {
+    let added_names = Vec::from_iter(list_added_columns(catalog, environment));
+    if added_names.is_empty() {
+        return false;
+    }
+    let (remainder, names) = (text.replace("(*)", ""), ReferencedNames::scan(text).names);
+    let has_name = |name: &str| names.iter().any(|other| other.name == name);
+    // Only a join in parentheses has an alias.
+    remainder.contains('*')
+        || (has_name("join") && remainder.contains('('))
+        || names.iter().any(|name| name.name.contains("json"))
+        || ["natural", "table"].into_iter().chain(added_names).any(has_name)
+}
+
+/// Lists the names of the columns that the inputs of `environment` have gained.
+fn list_added_columns<'a>(catalog: &'a Catalog, environment: &'a ViewEnvironment) -> impl Iterator<Item = &'a str> {
+    let items = environment.inputs.iter().filter_map(|input| Some((input, catalog.find_input_item(input)?)));
+    items.flat_map(|(input, item)| {
+        let added = item.list_visible_columns().filter(|(index, _)| input.find_column_name(item, *index).is_none());
+        added.map(|(_, column)| column.name.as_str())
+    })
 }
 
 /// How an entry of `FROM` treats the columns that are newer than its view.
@@ -53,26 +84,24 @@ enum AddedColumns {
     Renamed(usize),
 }
 
-/// Returns `text` without wildcards, if it needs the whole row or the primary key of an input that has gained columns.
-fn expand_wildcards_for_tables(catalog: &Catalog, text: &str, environment: &ViewEnvironment) -> Option<String> {
-    let has_added_columns = |input: &&ViewInput| {
-        catalog.find_input_item(input).is_some_and(|item| {
-            item.list_visible_columns().any(|(index, _)| input.find_column_name(item, index).is_none())
-        })
-    };
-    environment.inputs.iter().find(has_added_columns)?;
+/// Returns the analysis of `text`, if that needs the whole row or the primary key of an input that has gained columns.
+fn analyze_table_entries(catalog: &Catalog, text: &str, environment: &ViewEnvironment) -> Option<QueryAnalysis> {
+    list_added_columns(catalog, environment).next()?;
     // Only the functions that build JSON accept a whole row. A dump prints each view once per view, and binding is slow.
     let lowercase = text.to_ascii_lowercase();
     ["json", "group"].into_iter().find(|word| lowercase.contains(word))?;
-    let analysis = analyze_stored_query(catalog, text, environment)?;
-    let mut widened =
-        environment.inputs.iter().filter(has_added_columns).filter_map(|input| catalog.find_input_item(input));
-    let needs_tables = analysis.reads_added_columns || widened.any(|item| analysis.grouped_keys.contains(&item.id));
-    needs_tables.then(|| analysis.expand_wildcards(text))?
+    analyze_stored_query(catalog, text, environment).filter(|analysis| !analysis.table_entries.is_empty())
 }
 
-fn rewrite_query(catalog: &Catalog, text: &str, environment: &ViewEnvironment, added_columns: AddedColumns) -> String {
-    let is_self_contained = added_columns != AddedColumns::Visible;
+/// The result is self-contained with `table_entries`, which are the numbers of the entries that no subquery may replace.
+fn rewrite_query(
+    catalog: &Catalog,
+    text: &str,
+    environment: &ViewEnvironment,
+    table_entries: Option<&BTreeSet<usize>>,
+) -> String {
+    let is_self_contained = table_entries.is_some();
+    let added_columns = if is_self_contained { AddedColumns::Omitted } else { AddedColumns::Visible };
     let is_rewritten = |input: &ViewInput| is_self_contained || rename_input(catalog, input) != *input;
     if !environment.inputs.iter().any(is_rewritten) && environment.schema_oids.is_empty() {
         return text.to_owned();
@@ -100,14 +129,11 @@ fn rewrite_query(catalog: &Catalog, text: &str, environment: &ViewEnvironment, a
     };
     let mut reference_indexes = 0..;
     let result = rewrite_references(text, true, |reference| match (reference, reference_indexes.next()?) {
-        (Reference::Relation(name, alias), index) if matches!(added_columns, AddedColumns::Renamed(_)) => {
-            format_entry(name, alias.as_ref(), AddedColumns::Renamed(index))
+        (Reference::Relation(name, alias, number), _) => {
+            let needs_table = table_entries.is_some_and(|entries| entries.contains(number));
+            format_entry(name, alias.as_ref(), if needs_table { AddedColumns::Renamed(*number) } else { added_columns })
         }
-        (Reference::Relation(name, alias), _) => format_entry(name, alias.as_ref(), added_columns),
-        (Reference::Scan(name), _) => {
-            let added_columns = if is_self_contained { AddedColumns::Omitted } else { AddedColumns::Visible };
-            Some(format!("SELECT * FROM {}", format_entry(name, None, added_columns)?))
-        }
+        (Reference::Scan(name), _) => Some(format!("SELECT * FROM {}", format_entry(name, None, added_columns)?)),
         (Reference::Literal(name), _) => Some(quote_string(&format_name(&find_item(name)?.1.name))),
         (Reference::Schema(name), _) => format_schema_literal(catalog, name, *environment.schema_oids.get(name)?),
         (Reference::Column(Some(relation), name), index) => {
@@ -163,7 +189,7 @@ fn format_schema_literal(catalog: &Catalog, name: &str, oid: u32) -> Option<Stri
         .then(|| quote_string(&schema.map_or_else(|| oid.to_string(), |(name, _)| quote_identifier(name))))
 }
 
-pub(super) fn quote_string(text: &str) -> String {
+pub(crate) fn quote_string(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 

@@ -1,34 +1,30 @@
 //! The text of `SHOW CREATE`.
 
-use std::collections::BTreeSet;
-
 use tidemark_catalog::{
-    Catalog, DEFAULT_SCHEMA, Item, ItemKind, StoredExpr, ViewEnvironment, ViewInput, format_create_table, format_name,
+    Catalog, DEFAULT_SCHEMA, Item, ItemKind, ViewEnvironment, ViewInput, format_create_table, format_name,
     format_options, format_retention,
 };
-use tidemark_expr::{ScalarExpr, quote_identifier};
+use tidemark_expr::quote_identifier;
 
-use super::current_names::quote_string;
 use super::environment::{find_view_source, has_local_time};
 use super::{format_query, rename_input};
 use crate::ast::ObjectName;
-use crate::binder::add_literal_offsets;
-use crate::parser::{Reference, ReferencedNames, format_default, rewrite_references};
-use crate::system::get_item_oid;
+use crate::binder::{add_literal_offsets, format_check_names, format_default_names};
+use crate::parser::{ReferencedNames, format_default};
 
 /// Returns the text of `SHOW CREATE`. It has the same meaning in every `TimeZone`. With `lists_inputs`, that of
 /// a view also has it in every search path.
 pub(crate) fn format_definition(catalog: &Catalog, item: &Item, lists_inputs: bool) -> String {
     if let Some(table) = item.as_table() {
         let mut rewritten = add_literal_offsets(catalog, item, table);
-        rewritten.defaults.iter_mut().flatten().for_each(|default| default.sql = format_default(&default.sql));
-        let checks = rewritten.checks.iter_mut().map(|check| &mut check.predicate);
-        rewritten
-            .defaults
-            .iter_mut()
-            .flatten()
-            .chain(checks)
-            .for_each(|stored| rename_relation_literals(catalog, stored));
+        for (default, column) in rewritten.defaults.iter_mut().zip(&table.columns) {
+            if let Some(default) = default {
+                default.sql = format_default(&format_default_names(catalog, column, default));
+            }
+        }
+        for check in &mut rewritten.checks {
+            check.predicate.sql = format_check_names(catalog, item, table, check).into_owned();
+        }
         return if rewritten == *table && item.renamed_at == 0 {
             item.create_sql.clone()
         } else {
@@ -59,40 +55,6 @@ pub(crate) fn format_definition(catalog: &Catalog, item: &Item, lists_inputs: bo
         }
         None if options.is_empty() && is_original => item.create_sql.clone(),
         None => format!("CREATE VIEW {name}{options} AS {query_sql}"),
-    }
-}
-
-/// Gives a `regclass` literal of `stored` the present name of its relation, which only the bound expression identifies.
-fn rename_relation_literals(catalog: &Catalog, stored: &mut StoredExpr) {
-    let mut names = BTreeSet::new();
-    let collect_name = |reference: &Reference| {
-        if let Reference::Literal(name) = reference {
-            names.insert(name.clone());
-        }
-        None
-    };
-    if rewrite_references(&stored.sql, false, collect_name).is_err() || names.is_empty() {
-        return;
-    }
-    let has_oid = |item: &Item| {
-        stored.expression.contains(|node| *node == ScalarExpr::new_literal(i64::from(get_item_oid(item))))
-    };
-    let has_name = |item: &Item, name: &ObjectName| {
-        item.name.item == name.name && name.schema.as_ref().is_none_or(|schema| *schema == item.name.schema)
-    };
-    let (unchanged, renamed): (Vec<_>, Vec<_>) = catalog
-        .list_items()
-        .filter(|item| has_oid(item))
-        .partition(|item| names.iter().any(|name| has_name(item, name)));
-    names.retain(|name| unchanged.iter().all(|item| !has_name(item, name)));
-    if let ([item], 1) = (&renamed[..], names.len()) {
-        let rewrite = |reference: &Reference| {
-            matches!(reference, Reference::Literal(name) if names.contains(name))
-                .then(|| quote_string(&format_name(&item.name)))
-        };
-        if let Ok(sql) = rewrite_references(&stored.sql, false, rewrite) {
-            stored.sql = sql;
-        }
     }
 }
 

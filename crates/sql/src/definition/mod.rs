@@ -5,7 +5,7 @@ mod environment;
 mod format;
 mod plan_features;
 
-pub(crate) use current_names::{find_input, format_query, rename_input};
+pub(crate) use current_names::{find_input, format_query, may_see_added_columns, quote_string, rename_input};
 pub(crate) use environment::{
     check_input_names, depends_on_zone, find_literal_time_zone, find_view_source, has_local_time, list_candidate_zones,
     list_distant_zones,

@@ -113,6 +113,7 @@ fn parse_completely<T>(text: &str, rule: impl FnOnce(&mut Parser<'_>) -> SqlResu
         is_stored: false,
         has_legacy_keys: false,
         reference_counts: Default::default(),
+        entry_count: 0,
         references: None,
         wildcard_ranges: None,
     };
@@ -144,6 +145,8 @@ struct Parser<'a> {
     has_legacy_keys: bool,
     /// For the name of each `WITH` query so far, how often it has been used as a relation since.
     reference_counts: std::collections::BTreeMap<String, usize>,
+    /// The number of named entries of `FROM` so far.
+    entry_count: usize,
     /// Present only for [`rewrite_references`].
     references: Option<references::References>,
     /// See [`parse_query_with_wildcard_ranges`].

@@ -388,7 +388,9 @@ impl Parser<'_> {
         let alias = self.parse_alias()?;
         self.refuse_keywords("", &["tablesample"])?;
         self.count_reference(&name);
-        self.record_reference(first_index, || Reference::Relation(name.clone(), alias.clone()));
-        Ok(TableRef::Named { name, alias })
+        let number = self.entry_count;
+        self.entry_count += 1;
+        self.record_reference(first_index, || Reference::Relation(name.clone(), alias.clone(), number));
+        Ok(TableRef::Named { name, alias, number: EntryNumber(Some(number)) })
     }
 }

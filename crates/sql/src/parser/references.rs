@@ -9,8 +9,8 @@ use crate::ast::{Alias, ObjectName, With};
 
 /// What a part of a text names.
 pub(crate) enum Reference {
-    /// An entry of `FROM`, with its alias.
-    Relation(ObjectName, Option<Alias>),
+    /// An entry of `FROM`, with its alias and its [number](crate::ast::EntryNumber).
+    Relation(ObjectName, Option<Alias>, usize),
     /// `TABLE name`.
     Scan(ObjectName),
     /// A string that is cast to `regclass`.
@@ -94,7 +94,7 @@ impl Parser<'_> {
             let Some(start) = references.iter().rposition(is_start) else { continue };
             references.remove(start);
             let is_shadowed = |(_, reference): &mut (_, _)| {
-                matches!(reference, Reference::Relation(other, _) | Reference::Scan(other)
+                matches!(reference, Reference::Relation(other, ..) | Reference::Scan(other)
                     if other.schema.is_none() && other.name == *name)
             };
             references.extract_if(start.., is_shadowed).for_each(drop);

@@ -159,7 +159,7 @@ fn build_columns(catalog: &Catalog, rows: &mut Rows<'_>) {
             let (precision, scale) = get_precision(scalar_type);
             push_row!(rows, {
                 table_catalog: DATABASE_NAME, table_schema: class.schema, table_name: &*class.name, column_name: &column.name,
-                ordinal_position: position, column_default: *default, is_nullable: format_flag(column.nullable),
+                ordinal_position: position, column_default: default.as_deref(), is_nullable: format_flag(column.nullable),
                 data_type: &data_type, character_maximum_length: length, numeric_precision: precision, numeric_scale: scale,
                 udt_schema: "pg_catalog", udt_name: &type_name,
             });

@@ -148,6 +148,10 @@ fn find_qualified_relation(name: &str) -> Option<&'static SystemRelation> {
     find_system_relation(schema, name)
 }
 
+/// In the plan of `CREATE TABLE AS`, follows the name of a system relation that a function such as `to_regclass` reads. As in
+/// PostgreSQL, those functions find the new table, whereas the query's own reads of system relations do not list it.
+pub const LOOKUP_SUFFIX: &str = " (lookup)";
+
 /// Returns the columns of the system relation with the qualified `name`.
 pub fn get_system_columns(name: &str) -> Option<Vec<Column>> {
     Some(find_qualified_relation(name)?.columns.clone())

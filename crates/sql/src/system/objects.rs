@@ -4,7 +4,7 @@ use tidemark_catalog::{Catalog, Item};
 
 use super::relations::{list_constraints, list_indexes};
 use super::{Definition, Rows, define_relation, get_item_oid, push_row};
-use crate::definition::{format_definition, format_query};
+use crate::definition::{format_definition, format_query, may_see_added_columns};
 use crate::parser::keywords::{FUNCTION_ONLY_WORDS, RESERVED_WORDS};
 
 pub(super) const DEFINITIONS: &[Definition] = &[
@@ -58,10 +58,9 @@ fn build_objects(catalog: &Catalog, rows: &mut Rows<'_>) {
 /// Returns the query of a view or a materialized view, as `pg_get_viewdef` formats it.
 pub(super) fn format_view_definition(catalog: &Catalog, item: &Item) -> Option<String> {
     let (text, _, environment) = item.get_view_parts()?;
-    Some(format!(
-        " {};",
-        environment.map_or(text.to_owned(), |environment| format_query(catalog, text, environment, false))
-    ))
+    let format_text =
+        |environment| format_query(catalog, text, environment, may_see_added_columns(catalog, text, environment));
+    Some(format!(" {};", environment.map_or(text.to_owned(), format_text)))
 }
 
 /// Returns `query` with the column names of the view `item`, which a dump states nowhere else.

@@ -11,6 +11,7 @@ use super::objects::format_view_definition;
 use super::static_catalog::{BTREE_OID, HEAP_OID};
 use super::types::{get_collation_oid, get_storage};
 use super::*;
+use crate::binder::{format_check_names, format_default_names};
 
 /// `CHECK` constraints and defaults are numbered from here, in the order of the catalog.
 const FIRST_DERIVED_OID: u32 = 1 << 30;
@@ -52,7 +53,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define_relation("pg_catalog.pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", |catalog, rows| {
         for class in list_classes(catalog) {
             for (attribute, number) in class.attributes.iter().zip(1..) {
-                let Some(default) = attribute.default else { continue };
+                let Some(default) = attribute.default.as_deref() else { continue };
                 let oid = FIRST_DERIVED_OID + rows.rows.len() as u32;
                 push_row!(rows, { oid: oid, adrelid: class.oid, adnum: number, adbin: default });
             }
@@ -170,7 +171,7 @@ pub(super) struct Class<'a> {
 
 pub(super) struct Attribute<'a> {
     pub column: &'a Column,
-    pub default: Option<&'a str>,
+    pub default: Option<Cow<'a, str>>,
 }
 
 /// A secondary index or a primary key.
@@ -239,14 +240,15 @@ pub(super) fn list_constraints(catalog: &Catalog) -> Vec<ConstraintEntry<'_>> {
     });
     let checks = catalog
         .list_items()
-        .flat_map(|item| item.as_table().into_iter().flat_map(|table| &table.checks).map(move |check| (item, check)));
-    let checks = checks.zip(FIRST_DERIVED_OID..).map(|((item, check), oid)| ConstraintEntry {
+        .filter_map(|item| Some((item, item.as_table()?)))
+        .flat_map(|(item, table)| table.checks.iter().map(move |check| (item, table, check)));
+    let checks = checks.zip(FIRST_DERIVED_OID..).map(|((item, table, check), oid)| ConstraintEntry {
         oid,
         name: Cow::Borrowed(&check.name),
         on: item,
         columns: check.predicate.expression.list_columns().into_iter().collect(),
         index_oid: None,
-        definition: format!("CHECK ({})", check.predicate.sql),
+        definition: format!("CHECK ({})", format_check_names(catalog, item, table, check)),
     });
     keys.chain(checks).collect()
 }
@@ -255,7 +257,9 @@ fn describe_item<'a>(catalog: &Catalog, item: &'a Item) -> Option<Class<'a>> {
     let table = item.as_table();
     let describe_column = |(index, column): (usize, &'a Column)| Attribute {
         column,
-        default: table.and_then(|table| table.defaults[index].as_ref()).map(|default| default.sql.as_str()),
+        default: table
+            .and_then(|table| table.defaults[index].as_ref())
+            .map(|default| format_default_names(catalog, column, default)),
     };
     Some(Class {
         oid: get_item_oid(item),

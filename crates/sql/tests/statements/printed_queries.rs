@@ -7,7 +7,7 @@ use tidemark_sql::{Plan, build_system_rows, get_system_columns};
 
 use crate::Session;
 
-const QUERIES: [&str; 12] = [
+const QUERIES: [&str; 17] = [
     "SELECT id FROM live.orders WHERE id NOT IN (SELECT orders.id FROM archive.orders)",
     "SELECT id FROM orders WHERE NOT EXISTS (SELECT FROM shipped orders WHERE orders.id = live.orders.id)",
     "SELECT id FROM orders WHERE EXISTS (SELECT FROM archive.orders WHERE archive.orders.id = live.orders.id + orders.id)",
@@ -20,6 +20,11 @@ const QUERIES: [&str; 12] = [
     "SELECT id FROM shipped UNION ALL SELECT id FROM orders",
     "SELECT t.km, 'archive'::regnamespace::oid, 'shipped'::pg_catalog.regclass::oid AS relation FROM\"orders\"t (km)",
     WHOLE_ROW_QUERY,
+    "SELECT * FROM orders",
+    "SELECT to_jsonb(j) FROM (orders JOIN shipped USING (id)) j",
+    "SELECT to_jsonb(j), (SELECT jsonb_agg(orders) FROM orders) FROM (orders JOIN shipped USING (id)) j",
+    "SELECT c, (SELECT jsonb_agg(orders) FROM orders) FROM (orders CROSS JOIN shipped) j (a, b, c)",
+    "SELECT j.note FROM (orders JOIN shipped ON to_jsonb(orders) ? 'km') j",
 ];
 const WHOLE_ROW_QUERY: &str = "SELECT to_jsonb(orders), (SELECT jsonb_agg(orders) FROM archive.orders) FROM orders";
 
@@ -68,9 +73,50 @@ fn a_printed_query_has_the_plan_of_its_view() {
         session.context.search_path = vec!["public".to_owned()];
         let mut copies = vec![("shown", definition.replacen("public.original", "public.shown", 1))];
         copies.push(("dumped", format!("CREATE VIEW dumped AS {dumped}")));
+        // `pg_get_viewdef` leaves the names to the search path, and does not state those of the columns.
+        let printed = find_text(&session, "tidemark.definitions", "definition", "SELECT");
+        let columns = session.get_item("original").format_columns(0..session.get_item("original").get_columns().len());
+        let statement = format!("CREATE VIEW public.printed ({columns}) AS {printed}");
+        session.context.search_path = vec!["live".to_owned()];
+        session.execute(&statement).unwrap_or_else(|error| panic!("{statement}: {error}"));
+        assert_eq!(bind_view(&session, "printed"), bind_view(&session, "original"), "{statement}");
+        session.context.search_path = vec!["public".to_owned()];
         for (name, statement) in copies {
             session.execute(&statement).unwrap_or_else(|error| panic!("{statement}: {error}"));
             assert_eq!(bind_view(&session, name), bind_view(&session, "original"), "{statement}");
         }
+    }
+}
+
+#[test]
+fn a_query_that_cannot_be_printed_fails_when_it_is_loaded() {
+    for query in [
+        "SELECT to_jsonb(j) FROM (notes JOIN carriers ON to_jsonb(notes) ? name) j",
+        "SELECT to_jsonb(notes) FROM notes WHERE EXISTS (SELECT * FROM (SELECT 1, 2), notes)",
+    ] {
+        let mut session = Session::new();
+        session.execute(&format!("CREATE VIEW original AS {query}; ALTER TABLE notes ADD author text")).unwrap();
+        let dumped = find_text(&session, "tidemark.definitions", "qualified_definition", "SELECT");
+        session.assert_error(&format!("CREATE VIEW dumped AS {dumped}"), "42P01", "use SHOW CREATE");
+    }
+}
+
+#[test]
+fn defaults_and_checks_are_printed_with_the_present_names_of_their_relations() {
+    let mut session = Session::new();
+    let statements = "CREATE TABLE scans (origin oid DEFAULT 'notes'::regclass, \
+        CHECK (origin IN ('notes'::regclass, 'carriers'::regclass, 'pg_class'::regclass)), \
+        CHECK (position((origin = 'shipments'::regclass)::text IN (origin = 'notes'::regclass)::text) = 0)); \
+        ALTER TABLE notes RENAME TO spare; ALTER TABLE carriers RENAME TO notes; ALTER TABLE spare RENAME TO carriers";
+    session.execute(statements).unwrap();
+    let default = "'public.carriers'::regclass";
+    assert_eq!(find_text(&session, "pg_catalog.pg_attrdef", "adbin", "regclass"), default);
+    assert_eq!(find_text(&session, "information_schema.columns", "column_default", "regclass"), default);
+    for expected in [
+        "origin IN ('public.carriers'::regclass, 'public.notes'::regclass, 'pg_class'::regclass)",
+        "position((origin = 'public.shipments'::regclass)::text IN (origin = 'public.carriers'::regclass)::text)",
+    ] {
+        find_text(&session, "tidemark.definitions", "definition", expected);
+        find_text(&session, "tidemark.objects", "create_sql", expected);
     }
 }

@@ -69,3 +69,30 @@ fn ddl_that_can_change_a_plan_or_its_privileges_invalidates_it() {
         assert!(!is_plan_kept(query, ddl), "{query} after {ddl}");
     }
 }
+
+#[test]
+fn only_a_query_that_no_ddl_changes_is_a_lookup_of_types() {
+    let session = Session::new();
+    let is_lookup = |query| session.bind_statement(query).read_set.system_reads == tidemark_catalog::SystemReads::Types;
+    for query in [
+        "SELECT typname, nspname FROM pg_type t LEFT JOIN pg_range r ON r.rngtypid = t.oid
+            JOIN pg_namespace n ON t.typnamespace = n.oid WHERE t.oid = $1",
+        "SELECT typname FROM pg_namespace n, pg_type WHERE n.oid = typnamespace AND nspname = ANY (current_schemas(true))",
+        "SELECT t.oid FROM pg_type t LEFT JOIN (SELECT ns.oid AS nspoid, r.r FROM pg_namespace ns JOIN (
+            SELECT s.r, (current_schemas(false))[s.r] AS nspname FROM generate_series(1, 9) s (r)) r USING (nspname)) sp
+            ON sp.nspoid = typnamespace WHERE typname = $1 ORDER BY sp.r LIMIT 1",
+        "SELECT typelem::regtype::text, (SELECT array_agg(attname ORDER BY attnum) FROM pg_attribute a
+            JOIN pg_class c ON a.attrelid = c.oid WHERE attnum > 0 AND c.reltype = t.oid) FROM pg_type t",
+    ] {
+        assert!(is_lookup(query), "{query}");
+    }
+    for query in [
+        "SELECT nspname, count(typname) FROM pg_namespace n LEFT JOIN pg_type ON typnamespace = n.oid GROUP BY 1",
+        "SELECT nspname FROM pg_namespace n WHERE NOT EXISTS (SELECT FROM pg_type WHERE typnamespace = n.oid)",
+        "SELECT typname FROM pg_type JOIN (SELECT oid FROM pg_namespace ORDER BY nspname LIMIT 1) n ON typnamespace = n.oid",
+        "SELECT attname, typname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid JOIN pg_type t ON t.oid = atttypid
+            LEFT JOIN pg_range ON rngtypid = t.oid",
+    ] {
+        assert!(!is_lookup(query), "{query}");
+    }
+}

@@ -162,3 +162,16 @@ async fn own_rows_get_the_default_of_a_column_that_is_added_after_them() {
         query_rows(&client, "DROP TABLE t").await;
     }
 }
+
+#[tokio::test]
+async fn create_table_as_does_not_list_its_own_table() {
+    let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
+    let statements = [
+        "BEGIN; CREATE TABLE docks (id int)",
+        "CREATE TABLE inventory AS SELECT table_name::text, to_regclass('inventory')::text AS own_name, \
+         (SELECT count(*) FROM pg_class WHERE relname = 'inventory') FROM information_schema.tables WHERE table_schema = 'public'",
+        "TABLE inventory",
+        "INSERT INTO inventory SELECT relname FROM pg_class WHERE relname = 'inventory' RETURNING table_name",
+    ];
+    assert_same_results(&cluster.connect(0).await, &connect_to(&postgres.get_url()).await, &statements).await;
+}

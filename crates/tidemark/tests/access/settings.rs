@@ -92,6 +92,24 @@ impl Pooler {
     async fn connect(&self) -> Client {
         connect_to(&format!("host={} user=postgres", self.directory.path().display())).await
     }
+
+    /// Ends the pooled session through `admin`, and waits until the pool has another one.
+    async fn replace_session(&self, admin: &Client) {
+        let query_pid = async || {
+            let messages = self.connect().await.simple_query("SELECT pg_backend_pid()").await;
+            let pid = messages.map_err(|error| error.to_string())?.into_iter().find_map(|message| match message {
+                tokio_postgres::SimpleQueryMessage::Row(row) => row.get(0).map(str::to_owned),
+                _ => None,
+            });
+            Ok::<_, String>(pid.unwrap())
+        };
+        let former_pid = query_pid().await.unwrap();
+        query_rows(admin, &format!("SELECT pg_terminate_backend({former_pid})")).await;
+        wait_until(
+            async || if query_pid().await? == former_pid { Err("the session remains".to_owned()) } else { Ok(()) },
+        )
+        .await;
+    }
 }
 
 impl Drop for Pooler {
@@ -156,6 +174,37 @@ async fn a_strict_client_of_pgbouncer_stays_strict_in_a_session_with_a_later_def
 }
 
 #[tokio::test]
+#[ignore = "needs tests/clients/run"]
+async fn a_new_client_of_pgbouncer_gets_the_present_default_of_its_role() {
+    let cluster = TestCluster::start_small();
+    let admin = cluster.connect(0).await;
+    query_rows(&admin, "ALTER ROLE postgres SET transaction_isolation = 'serializable'").await;
+    let pooler = Pooler::start(&cluster).await;
+    assert_eq!(query_rows(&pooler.connect().await, SHOW_ISOLATION).await, ["serializable"]);
+    for isolation in ["bounded staleness 5s", "strict serializable"] {
+        query_rows(&admin, &format!("ALTER ROLE postgres SET transaction_isolation = '{isolation}'")).await;
+        pooler.replace_session(&admin).await;
+        assert_eq!(query_rows(&pooler.connect().await, SHOW_ISOLATION).await, [isolation]);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs tests/clients/run"]
+async fn a_client_of_pgbouncer_keeps_a_mode_that_its_session_already_had() {
+    let cluster = TestCluster::start_small();
+    let (admin, pooler) = (cluster.connect(0).await, Pooler::start(&cluster).await);
+    let clients = [pooler.connect().await, pooler.connect().await];
+    for client in &clients {
+        query_rows(client, "SET transaction_isolation = 'strict serializable'").await;
+    }
+    query_rows(&admin, "ALTER ROLE postgres SET transaction_isolation = 'serializable'").await;
+    pooler.replace_session(&admin).await;
+    for client in clients.iter().rev() {
+        assert_eq!(query_rows(client, SHOW_ISOLATION).await, ["strict serializable"]);
+    }
+}
+
+#[tokio::test]
 async fn a_time_zone_may_be_an_interval() {
     let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
     let show = "SELECT current_setting('TimeZone'), timestamptz '2024-03-01 12:00Z'";
@@ -195,6 +244,28 @@ async fn current_setting_takes_expressions_and_fails_only_where_it_is_evaluated(
         "SELECT CASE WHEN is_optional THEN current_setting('depot.dock') END FROM names -- fails",
     ];
     assert_same_results(&cluster.connect(0).await, &connect_to(&postgres.get_url()).await, &statements).await;
+}
+
+#[tokio::test]
+async fn a_cursor_reads_the_settings_of_its_first_fetch() {
+    let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
+    let declare = "DECLARE docks CURSOR FOR SELECT id, current_setting('depot.site') FROM docks WHERE site = current_setting('depot.site')";
+    let statements = [
+        "CREATE TABLE docks (id int, site text); INSERT INTO docks VALUES (1, 'north'), (2, 'south'); SET depot.site = north",
+        "BEGIN; INSERT INTO docks VALUES (3, 'south'); DELETE FROM docks WHERE id = 2",
+        declare,
+        "SET depot.site = south; SET search_path = ''",
+        "FETCH ALL docks",
+        "ROLLBACK; BEGIN",
+        declare,
+        "DELETE FROM docks; SET depot.dock = 7",
+        "FETCH ALL docks",
+        "ROLLBACK",
+    ];
+    let client = cluster.connect(0).await;
+    assert_same_results(&client, &connect_to(&postgres.get_url()).await, &statements).await;
+    let late_fetch = format!("BEGIN; {declare}; DELETE FROM docks; SET depot.site = south; FETCH ALL docks");
+    assert_eq!(query_error(&client, &late_fetch).await.0, "0A000");
 }
 
 #[tokio::test]

@@ -54,6 +54,51 @@ async fn the_literals_of_a_widened_column_keep_their_values() {
 }
 
 #[tokio::test]
+async fn a_widened_column_keeps_the_constants_of_a_view_or_is_refused() {
+    const PRESERVED_QUERIES: [&str; 9] = [
+        "SELECT count(*) FROM tariffs HAVING array_agg(rate) @> '{0.1}'",
+        "SELECT id FROM tariffs WHERE array_position(ARRAY[rate], '0.1') = 1",
+        "SELECT id FROM tariffs WHERE array_remove(ARRAY[rate], 0.7) = '{}' OR ARRAY[rate] && '{0.1}'",
+        "SELECT count(*) FROM (SELECT rate FROM tariffs INTERSECT VALUES (0.1), (0.7)) AS rates",
+        "SELECT id FROM tariffs WHERE rate IN (SELECT coalesce(nullif(rate, rate), CASE id WHEN 1 THEN 0.1 ELSE 0.7 END) FROM tariffs)",
+        "SELECT count(*) FROM (SELECT rate FROM tariffs EXCEPT (SELECT 0.5 UNION SELECT 2.0)) AS rates",
+        "SELECT id FROM tariffs WHERE rate IN (0.1, 0.7) AND rate < 0.7 AND rate <> 0.1::numeric",
+        "SELECT id FROM tariffs WHERE rate IN (1 / 2.0, 0.25::numeric, 0.7::real)",
+        "SELECT id FROM tariffs WHERE coalesce(rate, id * 0.1) * 1.1 > 0.3",
+    ];
+    const REFUSED_QUERIES: [&str; 6] = [
+        "SELECT id FROM tariffs WHERE rate IN (0.1::numeric, 0.7::numeric)",
+        "SELECT id FROM tariffs WHERE rate IN (1 / 10.0, 0.7)",
+        "SELECT rate FROM tariffs EXCEPT TABLE standard_rate",
+        "SELECT rate FROM tariffs EXCEPT (SELECT 0.1 UNION SELECT 0.7)",
+        "SELECT rate FROM tariffs EXCEPT SELECT unnest(ARRAY[0.1, 0.7])",
+        "SELECT rate FROM tariffs EXCEPT SELECT CASE id WHEN 1 THEN 0.1 ELSE 0.7 END FROM tariffs GROUP BY 1",
+    ];
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    let setup = "CREATE TABLE tariffs (id int PRIMARY KEY, rate real); CREATE VIEW standard_rate AS SELECT 0.1; \
+                 INSERT INTO tariffs VALUES (1, 0.1), (2, 0.7), (3, 0.5)";
+    query_rows(&client, setup).await;
+    let widening = "ALTER TABLE tariffs ALTER rate TYPE double precision";
+    let check = "ALTER TABLE tariffs ADD CONSTRAINT report CHECK (rate NOT IN (3 / 10.0, 0.9))".to_owned();
+    for statement in REFUSED_QUERIES.map(|query| format!("CREATE VIEW report AS {query}")).into_iter().chain([check]) {
+        let (state, message) = query_error(&client, &format!("{statement}; {widening}")).await;
+        assert!(state == "0A000" && message.contains("report"), "{statement}: {state} {message}");
+    }
+    let mut reads = Vec::new();
+    for (index, query) in PRESERVED_QUERIES.iter().enumerate() {
+        let views = format!("CREATE VIEW plain_{index} AS {query}; CREATE MATERIALIZED VIEW stored_{index} AS {query}");
+        query_rows(&client, &views).await;
+        let read = format!("TABLE plain_{index} UNION ALL TABLE stored_{index} ORDER BY 1");
+        reads.push((query, query_rows(&client, &read).await, read));
+    }
+    query_rows(&client, widening).await;
+    for (query, expected, read) in reads {
+        assert_eq!(query_rows(&client, &read).await, expected, "{query}");
+    }
+}
+
+#[tokio::test]
 async fn one_alter_table_runs_its_drops_first_and_its_constraints_last() {
     let cluster = TestCluster::start_small();
     let client = cluster.connect(0).await;

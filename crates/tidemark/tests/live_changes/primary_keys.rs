@@ -52,3 +52,21 @@ async fn an_owner_adds_a_key_under_the_view_of_another_role_and_a_writer_can_ret
     assert_eq!(query_rows(&client, "SELECT id FROM scans WHERE dock = 7 ORDER BY 1").await, ["1", "2"]);
     assert_eq!(query_rows(&client, "SET ROLE analyst; TABLE report").await, ["2"]);
 }
+
+#[tokio::test]
+async fn a_key_is_added_while_the_worker_of_a_view_is_down() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE scans (id int); INSERT INTO scans VALUES (1)").await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW report AS SELECT count(*) FROM scans").await;
+    assert_eq!(query_rows(&client, "TABLE report").await, ["1"]);
+    let workers = Vec::from_iter(cluster.list_nodes().into_iter().filter(|node| node.name.starts_with("compute")));
+    workers.iter().for_each(|worker| worker.send_signal(libc::SIGSTOP));
+    // The workers stay paused until the statement has answered.
+    let statement = query_rows(&client, "ALTER TABLE scans ADD PRIMARY KEY (id)");
+    let result = tokio::time::timeout(std::time::Duration::from_secs(60), statement).await;
+    workers.iter().for_each(|worker| worker.send_signal(libc::SIGCONT));
+    result.expect("the statement waits for a paused compute worker");
+    assert_eq!(query_rows(&client, "TABLE report").await, ["1"]);
+    assert_eq!(query_error(&client, "INSERT INTO scans VALUES (1)").await.0, "23505");
+}
