@@ -384,6 +384,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C854: The upgrade from 86331099 stalls a running source whose tables do not fit in memory a second time](bugs/C854-upgrade-snapshot-stalls-source.md)
 - [C865: an ordered read of a retained time gets 53200, also with `LIMIT 5` and no other read](bugs/C865-ordered-read-of-retained-time-is-refused.md)
 - [C867: a test's commit times out after a change of leader (a bug of the test)](bugs/C867-commit-times-out-without-cuts.md)
+- [C952: `ADD PRIMARY KEY` waits for a dead compute worker after its commit](bugs/C952-committed-ddl-waits-for-dead-worker.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -642,6 +643,10 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W826: `SUBSCRIBE ... AS OF` shows the empty table once a view in between is replaced](bugs/W826-subscription-shows-an-unloaded-table.md)
 - [W827: behind pgbouncer, a strict client gets a stale default that its role receives later](bugs/W827-pooled-strict-client-gets-a-later-role-default.md)
 - [W836: After `real` becomes `double precision`, literals in set operations and array operators still change, and views lose rows](bugs/W836-widened-real-still-changes-literals.md)
+- [W910: behind pgbouncer, `SET transaction_isolation` is lost if the pooled session already has that mode](bugs/W910-pooled-choice-is-not-reported.md)
+- [W911: behind pgbouncer, new clients keep a stale default that their role no longer has](bugs/W911-pool-keeps-former-stale-default.md)
+- [W950: `CREATE TABLE AS` lists its own table in the system relations](bugs/W950-create-table-as-lists-its-table.md)
+- [W951: a cursor or a bound portal reads the settings of its start](bugs/W951-cursor-reads-settings-of-its-start.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
