@@ -12,5 +12,9 @@
 - **Cause** (read): in `Archiver::compare_copies` (dataplane/src/history/archiver.rs), `lacks_retained_times` holds if the archive's upper is below the published
   timestamp at the start of the outage. That is always so for a view that stopped earlier. `Peers::are_intact` is false after a restart, until all copies have answered.
 
-**Status.** Open. `tests/known_issues/stopped_view_blocks_drain.py` is its expected failure. The wait is the safe side of D789. A fix must compare the archive with the view's own
-upper at the start of the outage.
+**Fix.** The view's upper at the start of the outage is stored nowhere, and is not needed. The times after the archive's end count as missing only if they cannot be computed again. The worker
+asks the replicas of the view's base tables whether they have every later change, and the archive's hold keeps those until the view runs. A gap, or a table that lacks a change, still makes it wait.
+
+**Cost.** While a peer is down and the archive is behind, each comparison sends one request or more per partition of those tables.
+
+**Test.** `a_stopped_view_does_not_delay_the_replacement_of_a_dead_worker` (fencing).

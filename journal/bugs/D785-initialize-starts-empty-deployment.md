@@ -15,6 +15,18 @@ Without the flag, the frontend serves nothing. With two lost disks and the flag,
 
 From reading the code. `decide_identity` (tidemark/src/node/identity/decision.rs) generates an identity from the coordinators' directories alone. The workers of the former deployment still dial those addresses, and are not asked.
 
-## State
+## The fix
 
-Open. It needs the loss or rollback of three disks, which is outside the fault model. No fix was tried. `tests/known_issues/initialize_starts_empty_deployment.py` is expected to fail.
+A frontend serves no SQL, and a restore does not start, until the deployment has a [witness](../decisions/witness-quorum.md). The first one is an ingest worker, and a worker with the
+identity of the former deployment refuses to join. So the empty deployment answers nothing. The frontend's log and `/readyz` say that it waits for the first ingest worker.
+The same rule fixes [D786](D786-rollback-before-first-ingest-worker.md).
+
+**Rejected.** Coordinators that listen for the former workers before they generate an identity: every first start would wait, and a worker that is down objects to nothing.
+Refusing `--initialize` on a used directory: it stops the restarts of working deployments, and not one that has never restarted.
+
+**Cost.** A deployment without an ingest worker serves no SQL.
+
+**What no check can detect.** If an ingest worker starts on an empty directory too, it and the coordinators have the disks and the flags of a first start, which must be served
+while other nodes are down. That takes the flag and the loss of four disks.
+
+**Test.** `no_frontend_serves_the_empty_deployment_of_coordinators_that_initialize_again` (fencing).

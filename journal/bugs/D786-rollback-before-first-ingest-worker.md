@@ -15,6 +15,10 @@ The rollback is detected if an ingest worker joined first, or if the frontend ke
 
 From reading the code. The set of witnesses is empty until an ingest worker registers, and `Witnesses::record_cut` (coordinator/src/witnesses.rs) then publishes every cut at once.
 
-## State
+## The fix
 
-Open. It needs the loss or rollback of three disks, which is outside the fault model. No fix was tried. `tests/known_issues/rollback_before_first_ingest_worker.py` is expected to fail.
+No DDL runs without a witness. A frontend serves no SQL, and a restore does not start, until the first ingest worker has joined. The last ingest worker cannot be drained, also if it has no log.
+
+**Cost.** Roles and schemas cannot be created before an ingest worker runs.
+
+**Test.** `no_ddl_is_possible_without_a_witness` (fencing).

@@ -31,3 +31,5 @@ writes of the other: a tester measured 430 instead of 15 ms at a round trip of 4
 
 **Closed later.** The timeout and the gate for frontends are gone: nothing is published without a majority of the witnesses, and only the leader recovers a
 register. [The decision](../decisions/witness-quorum.md) has the proof and the cost, and `fencing/witnesses.rs` the tests.
+
+`tests/known_issues/rollback_with_witnesses.py` is the expected failure of the undetectable case.

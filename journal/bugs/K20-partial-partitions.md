@@ -13,3 +13,6 @@ log replicas.
 the sources that they cannot reach. Followers of a log would need a second write path.
 
 **Test.** The fault `CoordinatorPartition` on a frontend, an ingest worker and a compute worker; the planted bug `missing-detour`.
+
+`tests/known_issues/cut_off_view_does_not_move.py` is the expected failure of the second case. Reads wait and are never wrong. No move was built: workers report no unreachable inputs yet, and
+a rule that moves views on such reports must not move them all while the ingest workers are only overloaded.

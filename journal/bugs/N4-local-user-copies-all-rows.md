@@ -16,6 +16,7 @@ listener on that address, so the destination port must match. A peer without a l
 
 **The HTTP port** gives another user the page only while SQL is open too. `/metrics` has names and counters but no rows. It stays open, because Prometheus usually has its own user.
 
-**What remains.** Other systems than Linux have no check. The dialing side is [X21](X21-dialer-trusts-any-listener.md).
+**Other systems** do not report the owner, and at first accepted every peer. They now refuse every connection without certificates. Tidemark is documented for Linux only, and that branch has run
+on no other system, so it has no test. The dialing side is [X21](X21-dialer-trusts-any-listener.md).
 
 **Tests.** `a_node_port_without_certificates_refuses_another_unix_user`, which needs root, and `only_an_open_local_connection_has_an_owner`.

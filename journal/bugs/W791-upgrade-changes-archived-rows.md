@@ -24,6 +24,20 @@ From reading the code. `select_as_of` (compute/src/view.rs:142) starts `--rebuil
 `plan_local_scan` (dataplane/src/history/reader.rs:234) answers from memory first. Only subscriptions check for two builds (frontend/src/subscribe/archive_check.rs).
 `copy_span` (dataplane/src/history/copier.rs) continues from the archive's last time, and stores the new snapshot at that time instead of the next.
 
-## State
+## The fix
 
-Open. It has no test yet, because it needs a running earlier release. No fix was tried. The view would have to start after the upgrade, and replay only the times after its archive.
+The archive decides the times before the last upgrade. The replica still computes them, because its dependents replay from rows and changes of one build.
+
+- A peek at such a time asks the archive first, and the replica only if no copy has the time. Serving copies and prefetches do not answer it.
+- A scan of an archive ignores a snapshot at its very timestamp if the earlier files reach that time. The new build's snapshot is then only the base of later times.
+- The copies end at different times. For times before the upgrade, each asks the other copies before the replica, so all pass to the new build at the latest end.
+- Streams still read the replica. A subscription that ends before the upgrade compares its first and last time with the archive while a replica can have them, and gives 72000 if the rows differ.
+
+**Rejected.** Starting the view at the upgrade loses the unarchived seconds before it. A file with the difference between the builds would make the archive continuous, but needs one end
+for all copies, and a timestamp with two whole copies of the view.
+
+**Cost.** Such reads come from disk. If a view's result has changed, a subscription to its archived times gives 72000 until the replica has compacted them, after about `--resume-history`.
+
+**Limit.** A time counts as archived once a majority of the copies has it. One that only a worker which is down during the upgrade has archived is computed again, like the later ones.
+
+**Test.** `archived_times_keep_the_rows_of_the_earlier_build` (disk_format), on the fixture of 86331099 with an edited query.

@@ -16,3 +16,8 @@
 **Cost.** A monitoring role needs `pg_read_all_data` for these columns.
 
 **Test.** `statistics_follow_the_privilege_to_read_the_rows_behind_them` (access).
+
+## The rest matches PostgreSQL
+
+On PostgreSQL 15, a role that gets `permission denied` for a table reads its exact count of inserted rows in `pg_stat_user_tables`, and its size from `pg_relation_size`. Lag and frontiers say less than those.
+`/metrics` has no rows, and needs its token once a node has certificates. No promise covers either, so this is no open bug.

@@ -119,6 +119,14 @@ impl Catalog {
         Ok(())
     }
 
+    /// Like [`Self::list_base_tables`] in a catalog that is rewound to `timestamp`. A view whose query of that time is evicted has
+    /// a later one there, and cannot have read those of its tables that were created later too.
+    pub fn list_base_tables_at(&self, id: CollectionId, timestamp: Timestamp) -> BTreeSet<CollectionId> {
+        let known = self.list_reachable_items(id, |item| item.get_query_timestamp() <= timestamp);
+        let possible = self.list_transitive_dependencies(id).into_iter().filter(|item| item.created_at <= timestamp);
+        known.into_iter().chain(possible).filter(|item| item.as_table().is_some()).map(|item| item.id).collect()
+    }
+
     /// Returns the operations that give the views which an earlier release has replaced the summaries that the history implies.
     pub fn plan_summary_upgrade(&self) -> Vec<CatalogOp> {
         let lacks_summary = |item: &&Arc<Item>| {

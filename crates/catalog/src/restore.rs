@@ -84,8 +84,12 @@ impl Catalog {
 
     /// Returns a time before which `item` is not readable. The history that a restore brings precedes its creation.
     pub fn get_first_timestamp(&self, item: &Item) -> Timestamp {
-        let has_restored_history = item.id.0 < self.restores.first_new_item_id && item.get_retain_history_ms() > 0;
-        if has_restored_history { 0 } else { item.created_at }
+        if self.is_restored_item(item) && item.get_retain_history_ms() > 0 { 0 } else { item.created_at }
+    }
+
+    /// Returns whether `item` comes from a backup, so that its `created_at` is the time of the restore.
+    pub fn is_restored_item(&self, item: &Item) -> bool {
+        item.id.0 < self.restores.first_new_item_id
     }
 
     /// Adds the times of `upgrades` to those that a restore of this catalog inherits.

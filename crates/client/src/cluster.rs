@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_catalog::Catalog;
+use tidemark_catalog::Item;
 use tidemark_catalog::metadata::{Metadata, NodeStatus};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{CollectionId, NodeId, PartitionId, SqlError, SqlState, Stage, Timestamp};
@@ -33,6 +34,8 @@ pub struct ClusterView {
     pub pace: watch::Receiver<Pace>,
     /// The budget of the fallbacks of this view's clients.
     pub fallbacks: Arc<Fallbacks>,
+    /// The first cut of this build's results version, or 0 without an earlier one. No process outlives an upgrade.
+    pub upgraded_at: Timestamp,
 }
 
 /// A [`FallbackBudget`] with its clock.
@@ -84,7 +87,14 @@ impl ClusterView {
             summary: control.watch_summary(),
             pace: control.watch_pace(),
             fallbacks: Arc::default(),
+            upgraded_at: control.watch_lineage().borrow().list_upgrades().last().copied().unwrap_or(0),
         }
+    }
+
+    /// Returns whether an earlier build can have archived other rows of `collection` at `timestamp` than this one computes.
+    pub fn may_have_earlier_results(&self, collection: CollectionId, timestamp: Timestamp) -> bool {
+        let is_archived_view = |item: &Arc<Item>| item.as_table().is_none() && item.get_retain_history_ms() > 0;
+        timestamp < self.upgraded_at && self.get_metadata().catalog.get_item(collection).is_some_and(is_archived_view)
     }
 
     /// Returns the latest metadata.

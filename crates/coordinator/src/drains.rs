@@ -20,7 +20,10 @@ pub(crate) fn check_drain(metadata: &Metadata, node: &NodeDescriptor) -> SqlResu
     let change = MetadataChange::SetNode(NodeDescriptor { is_draining: true, ..node.clone() });
     drained.apply_change(&change, metadata.timestamp)?;
     let blocked = match node.role {
-        Role::Ingest => find_blocked_log(&drained, node),
+        Role::Ingest => find_blocked_log(&drained, node).or_else(|| {
+            // Without a witness, a rollback of the coordinators would lose acknowledged DDL undetected.
+            drained.list_nodes(Role::Ingest).all(|worker| worker.is_draining).then(|| "its role as a witness".into())
+        }),
         Role::Compute => find_blocked_cluster(&drained, node),
         // Serving copies are optional.
         Role::Coordinator | Role::Frontend | Role::Serving => None,

@@ -57,10 +57,19 @@ impl<Health: WorkerHealth> Review<'_, Health> {
         self.has_partition(view, generation, |replica, _| replica.is_stopped)
     }
 
-    /// Returns whether `generation` still computes the snapshot at the creation of its view.
+    /// Returns whether `generation` still computes the snapshot at the creation of its view, with a plan that the view no
+    /// longer has. A restored view has had results before.
     pub(crate) fn is_in_first_hydration(&self, view: CollectionId, generation: &Generation) -> bool {
-        let Some(item) = self.metadata.catalog.get_item(view) else { return false };
+        let catalog = &self.metadata.catalog;
+        let Some((item, (_, definition))) =
+            catalog.get_item(view).zip(catalog.find_generation_definition(view, generation))
+        else {
+            return false;
+        };
+        let [plan, generation_plan] = [item, definition].map(|item| item.as_materialized_view().map(|view| &view.plan));
         generation.created_at == item.created_at
+            && !catalog.is_restored_item(item)
+            && plan != generation_plan
             && self.has_partition(view, generation, |replica, _| {
                 !replica.is_hydrated && !replica.is_stopped && replica.upper == item.created_at + 1
             })

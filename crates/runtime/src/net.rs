@@ -13,6 +13,9 @@ use crate::dial::{connect_to_any, create_socket};
 #[cfg(feature = "simulation")]
 use crate::simulation::network;
 
+#[cfg(not(target_os = "linux"))]
+const UNKNOWN_USER_MESSAGE: &str = "this system does not report the Unix user of a peer; use --certificates-dir";
+
 pub(crate) type ReadHalf = Box<dyn AsyncRead + Unpin + Send + Sync>;
 pub(crate) type WriteHalf = Box<dyn AsyncWrite + Unpin + Send + Sync>;
 
@@ -98,15 +101,17 @@ impl TcpStream {
     }
 
     /// Fails unless the peer is a local process of this process's Unix user or of root. Only Linux reports the user, so
-    /// every peer passes on other systems.
+    /// every peer fails on other systems.
     pub(crate) fn check_peer_user(&self) -> anyhow::Result<()> {
         match &self.0 {
             #[cfg(target_os = "linux")]
             Backend::System(stream) => {
                 crate::socket_owner::check_dialer_owner(stream.peer_addr()?, stream.local_addr()?)
             }
-            #[cfg(any(feature = "simulation", not(target_os = "linux")))]
-            _ => Ok(()),
+            #[cfg(not(target_os = "linux"))]
+            Backend::System(_) => anyhow::bail!(UNKNOWN_USER_MESSAGE),
+            #[cfg(feature = "simulation")]
+            Backend::Simulated(_) => Ok(()),
         }
     }
 
@@ -117,8 +122,10 @@ impl TcpStream {
             Backend::System(stream) => {
                 crate::socket_owner::check_listener_owner(stream.peer_addr()?, stream.local_addr()?, _trusted)
             }
-            #[cfg(any(feature = "simulation", not(target_os = "linux")))]
-            _ => Ok(()),
+            #[cfg(not(target_os = "linux"))]
+            Backend::System(_) => anyhow::bail!(UNKNOWN_USER_MESSAGE),
+            #[cfg(feature = "simulation")]
+            Backend::Simulated(_) => Ok(()),
         }
     }
 

@@ -14,7 +14,7 @@ use tidemark_protocol::control::{
 };
 use tidemark_protocol::load::ViewStatistics;
 use tidemark_repr::{CollectionId, LogId, NodeId, SqlError, SqlResult, SqlState, Timestamp};
-use tidemark_runtime::timing::{CALL_TIMEOUT, RETRY_INTERVAL};
+use tidemark_runtime::timing::{CALL_TIMEOUT, RETRY_INTERVAL, WARNING_INTERVAL};
 use tidemark_runtime::{Network, RpcClient, RpcError, RpcPool, Service, Superseded, serve_requests};
 use tidemark_timeline::{
     Compaction, Cut, CutHistory, FrontierReport, FrontierSummary, Lineage, LogHead, LostCuts, OracleValue, Pace,
@@ -458,6 +458,18 @@ impl ControlClient {
         match self.call_leader(&ControlRequest::FetchWriteLimits(usage)).await? {
             ControlResponse::WriteLimits(limits) => Ok(limits),
             response => Err(build_protocol_error(&response)),
+        }
+    }
+
+    /// Waits until the deployment has a witness. Until then no disk but the coordinators' stores its cuts, so it can be the
+    /// empty successor of lost coordinators, which the ingest workers refuse to join.
+    pub async fn wait_for_witnesses(&self) {
+        let mut metadata = self.watch_metadata();
+        let has_witness = |metadata: &Arc<Metadata>| !metadata.witnesses.members.is_empty();
+        while tokio::time::timeout(WARNING_INTERVAL, metadata.wait_for(has_witness)).await.is_err() {
+            tracing::warn!(
+                "waiting for the first ingest worker to join; if the workers have data, the coordinators have lost theirs"
+            );
         }
     }
 

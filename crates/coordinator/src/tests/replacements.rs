@@ -1,7 +1,7 @@
 //! The generations and the stages of replaced definitions.
 
 use tidemark_catalog::metadata::MetadataChange;
-use tidemark_catalog::{CatalogOp, HotKeys, Item, MaterializedView, Privilege, StagedView, StagingOp};
+use tidemark_catalog::{CatalogOp, HotKeys, Item, MaterializedView, Privilege, RestoreStep, StagedView, StagingOp};
 use tidemark_sql::optimizer::plan_stages;
 
 use super::generations::{build_load, start_with_views};
@@ -178,4 +178,47 @@ fn an_upgrade_keeps_the_history_before_an_evicted_replacement() {
     assert!(harness.state.metadata.catalog.get_history_since() > replaced_at);
     harness.run_upgrade();
     assert!(harness.get_view("docks").get_columns_timestamp() < replaced_at);
+}
+
+/// Runs `sql` while `docks` is in an endless first hydration. Returns whether its former definition stays for a replay.
+fn keeps_unhydrated_definition(mut harness: Harness, sql: &str) -> bool {
+    let view = harness.get_view("docks");
+    let generation = harness.get_layout("docks").get_current().clone();
+    let (partition, nodes) = generation.list_partitions(view.id).next().unwrap();
+    let hydration = FrontierException {
+        partition,
+        upper: view.created_at + 1,
+        is_hydrated: false,
+        is_stopped: false,
+        hydration_lag_ms: 0,
+        skip_interval_ms: 0,
+    };
+    harness.exceptions.insert(nodes[0], vec![hydration]);
+    harness.run_idle(1_000);
+    harness.execute_ddl(sql);
+    harness.run_idle(20_000);
+    harness.state.metadata.catalog.list_former_definitions(view.id).next().is_some()
+}
+
+#[test]
+fn a_first_hydration_is_abandoned_only_for_another_plan_of_a_view_that_is_not_restored() {
+    let start_original = || {
+        let (mut harness, _) = start_with_views(1, &[]);
+        harness.execute_ddl("CREATE CLUSTER other");
+        harness.execute_ddl("CREATE MATERIALIZED VIEW docks WITH (RETAIN HISTORY FOR '1d') AS SELECT 1 AS id");
+        harness
+    };
+    let (original, mut restored) = (start_original(), Harness::new());
+    restored.register_node("compute", Role::Compute);
+    let item = RestoreStep::AddItem(Item::clone(&original.get_view("docks")).into());
+    for step in [original.state.metadata.catalog.build_restore_start(), item, RestoreStep::Finish] {
+        restored.submit_request(ChangeRequest::ExecuteDdl(vec![CatalogOp::Restore { backup_timestamp: 1, step }]));
+    }
+    let replacement = replace_docks("SELECT 2 AS id");
+    let cases = [
+        (original, replacement.as_str()),
+        (restored, &replacement),
+        (start_original(), "ALTER MATERIALIZED VIEW docks SET CLUSTER other"),
+    ];
+    assert_eq!(cases.map(|(harness, sql)| keeps_unhydrated_definition(harness, sql)), [false, true, true]);
 }

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use tidemark_catalog::Item;
+use tidemark_client::HistorySource;
 use tidemark_protocol::history::ArchiveStatus;
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{NodeId, PartitionId, Timestamp};
 use tidemark_runtime::fs::is_disk_full;
 use tidemark_runtime::timing::BACKGROUND_INTERVAL;
-use tidemark_timeline::{Backoff, HoldKind};
+use tidemark_timeline::{Backoff, CollectionGraph, HoldKind, sort_by_dependencies};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -213,9 +215,10 @@ impl Archiver {
         let has_no_gap =
             own_intervals.iter().any(|own| own.start <= times.start.max(retention_start) && outage_upper <= own.end);
         // A peer that is down may have been in a majority with a worker that has lost its disk since.
-        let lacks_retained_times = self.copier.get_upper() < outage_upper || !self.copier.list_gaps().is_empty();
         let is_conclusive = is_conclusive
-            && (peers.get_down_nodes().is_empty() || !lacks_retained_times || peers.are_intact(host, archive).await);
+            && (peers.get_down_nodes().is_empty()
+                || !self.lacks_retained_times(outage_upper).await
+                || peers.are_intact(host, archive).await);
         let is_conclusive = is_conclusive || (has_no_gap && replies.len() == peers.count_up_nodes());
         // After a longer copy, the other copies are ahead by more than the holds cover.
         let is_recent = started_at.elapsed() < COMPARISON_INTERVAL;
@@ -234,6 +237,44 @@ impl Archiver {
             }
         }
         result.map(drop)
+    }
+
+    /// Returns whether a retained time below `upper` is neither in the files nor computable from the tables' changes.
+    async fn lacks_retained_times(&self, upper: Timestamp) -> bool {
+        !self.copier.list_gaps().is_empty() || (self.copier.get_upper() < upper && !self.can_view_continue().await)
+    }
+
+    /// Returns whether the archive is that of a view, and workers that are up have all later changes of its base tables.
+    /// The archive's hold keeps those until the view runs again.
+    async fn can_view_continue(&self) -> bool {
+        let (metadata, view) = (self.host.cluster.get_metadata(), self.archive.collection);
+        let last_timestamp = self.copier.get_upper().saturating_sub(1).max(self.copier.get_required_since());
+        let is_computed = |item: &Arc<Item>| item.as_table().is_none() && item.created_at <= last_timestamp;
+        if !metadata.catalog.get_item(view).is_some_and(is_computed) {
+            return false;
+        }
+        let inputs = sort_by_dependencies([view], |id| metadata.list_inputs(id));
+        let inputs = inputs.into_iter().filter_map(|id| metadata.catalog.get_stored_item(id));
+        for table in Vec::from_iter(inputs.filter(|item| item.as_table().is_some())) {
+            for partition in Vec::from_iter(metadata.list_partitions(table.id)) {
+                if !self.has_live_changes(partition, last_timestamp.max(table.created_at)).await {
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    /// Returns whether a replica of `partition` has every change after `since`.
+    async fn has_live_changes(&self, partition: PartitionId, since: Timestamp) -> bool {
+        let (client, metadata) = (&self.host.history_client, self.host.cluster.get_metadata());
+        for &node in metadata.get_replicas(partition) {
+            let span = client.fetch_span(HistorySource::new(node, partition), since).await;
+            if span.is_ok_and(|span| span.is_some_and(|span| span.is_live && span.since == since)) {
+                return true;
+            }
+        }
+        false
     }
 }
 

@@ -170,9 +170,12 @@ impl ArchiveCopier {
         // The local replica of a table costs no network, and the previous source of a view no snapshot.
         // A view's replica may compact the oldest retained time between two requests, which an archive does not.
         let (last_node, is_expiring) = (position.map(|(source, _)| source.node), from <= self.get_required_since());
+        // The copies end at different times at an upgrade. All must pass to the new build's rows at the latest of those.
+        let prefers_archives = cluster.may_have_earlier_results(self.archive.collection, from + 1);
         candidates.sort_by_key(|(_, node)| {
             let failure_index = self.failed_nodes.iter().position(|failed| failed == node);
             (
+                prefers_archives && !archivers.contains(node),
                 failure_index,
                 *node != cluster.node_id,
                 Some(*node) != last_node,
@@ -182,6 +185,9 @@ impl ArchiveCopier {
         let (mut result, mut witnesses) = (SearchResult::default(), Vec::new());
         let (log, mut closed_nodes) = (metadata.get_archive_log(self.archive), Vec::new());
         for (partition, node) in candidates {
+            if prefers_archives && result.has_silent_archiver && !self.is_backup && !archivers.contains(&node) {
+                break;
+            }
             let response = self.client.fetch_span(HistorySource::new(node, partition), from).await;
             witnesses.extend(response.is_ok().then_some(node));
             match response {

@@ -180,7 +180,16 @@ impl FileSet {
 
     /// Returns the latest snapshot through `timestamp`, followed by the changes that lead from it to that time.
     pub(super) fn find_contents(&self, timestamp: Timestamp) -> Option<Vec<FilePart>> {
-        let snapshot = self.snapshots[..self.count_snapshots_through(timestamp)].last()?;
+        self.find_contents_from(timestamp, timestamp)
+    }
+
+    /// Like [`Self::find_contents`], from the latest snapshot through `last_snapshot_time`.
+    pub(super) fn find_contents_from(
+        &self,
+        last_snapshot_time: Timestamp,
+        timestamp: Timestamp,
+    ) -> Option<Vec<FilePart>> {
+        let snapshot = self.snapshots[..self.count_snapshots_through(last_snapshot_time)].last()?;
         let mut parts = self.find_changes(snapshot.extent.upper..timestamp.checked_add(1)?)?;
         parts.insert(0, (snapshot.clone(), 0..snapshot.extent.upper));
         Some(parts)

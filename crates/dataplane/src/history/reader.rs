@@ -225,7 +225,20 @@ impl HostState {
         selection: &Selection,
     ) -> Result<Scan, Refusal> {
         self.check_restore_ended(partition, timestamp).await?;
-        self.load_parts(self.plan_local_scan(partition, replica, timestamp, selection)?).await
+        let plan = match self.find_earlier_results(partition, timestamp).filter(|_| replica.is_none()) {
+            Some(parts) => ScanPlan { scan: create_empty_scan(timestamp, selection.clone()), parts, sign: 1 },
+            None => self.plan_local_scan(partition, replica, timestamp, selection)?,
+        };
+        self.load_parts(plan).await
+    }
+
+    /// Returns the rows of a `timestamp` before an upgrade without a snapshot at that very time. The next build stores its
+    /// first snapshot at the last archived time, as the base of the later ones.
+    fn find_earlier_results(&self, partition: PartitionId, timestamp: Timestamp) -> Option<Vec<FilePart>> {
+        let precedes_upgrade = timestamp < self.cluster.upgraded_at
+            || self.cluster.get_metadata().catalog.find_restored_upgrade_after(timestamp).is_some();
+        let files = precedes_upgrade.then(|| self.history.get_files(partition))?;
+        files.find_contents_from(timestamp.checked_sub(1)?, timestamp)
     }
 
     /// Chooses the cheapest way to read `selection` at `timestamp` from what this worker has of `partition`.

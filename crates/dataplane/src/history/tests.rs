@@ -45,6 +45,7 @@ async fn a_large_snapshot_is_served_without_the_memory_of_reads() {
         summary: watch::Sender::default().subscribe(),
         pace: watch::Sender::default().subscribe(),
         fallbacks: Default::default(),
+        upgraded_at: 0,
     };
     let directory = tempfile::tempdir().unwrap();
     let host = PartitionHost::start(cluster, HostConfig::default(), directory.path()).unwrap();

@@ -110,7 +110,7 @@ impl Server {
                 self.lookup_count.increment(peeks.len() as u64);
                 let replicas = host.replicas.load();
                 let try_peek = |peek: &Peek| {
-                    let replica = replicas.get(&peek.partition)?;
+                    let replica = replicas.get(&peek.partition).filter(|_| !prefers_archive(host, timestamp, peek))?;
                     let outcome = match mode {
                         ReadMode::Prefetch => read_versions(&replica.store, timestamp, peek).map(Outcome::Versions),
                         _ => read_bounded(&replica.store, timestamp, peek, CHUNK_ENTRY_COUNT).map(Outcome::Rows),
@@ -153,7 +153,14 @@ enum Progress {
     Parked(Peek),
     /// The timestamp is no longer in memory, but may be on disk.
     Compacted(Peek),
+    /// The timestamp precedes an upgrade, so the replica answers only if the archive cannot.
+    BeforeUpgrade(Peek),
     Scanning(Box<ScanJob>),
+}
+
+/// After an upgrade, a view computes times again that its archive has with the rows of the earlier build.
+fn prefers_archive(host: &HostState, timestamp: Timestamp, peek: &Peek) -> bool {
+    host.cluster.may_have_earlier_results(peek.partition.collection, timestamp)
 }
 
 /// Answers the short peeks, and returns the task that answers the others.
@@ -168,13 +175,14 @@ fn serve_request(
     let (mut outcomes, mut deferred) = (Vec::with_capacity(peeks.len()), Vec::new());
     for (index, peek) in peeks {
         let progress = match replicas.get(&peek.partition) {
+            _ if prefers_archive(host, timestamp, &peek) => Progress::BeforeUpgrade(peek),
             Some(replica) => start_peek(replica, timestamp, peek),
             None => Progress::Parked(peek),
         };
         if let Progress::Finished(outcome) = progress {
             outcomes.push((index, outcome));
         } else if let Ok(slot) = host.parking_slots.clone().try_acquire_owned() {
-            if !matches!(progress, Progress::Parked(_)) {
+            if !matches!(progress, Progress::Parked(_) | Progress::BeforeUpgrade(_)) {
                 outcomes.push((index, Outcome::Running));
             }
             deferred.push((index, progress, slot));
@@ -355,7 +363,9 @@ type OpenedPeek = Result<Box<ScanJob>, Outcome>;
 
 /// Waits until `peek` can be read at `timestamp`.
 pub(super) async fn open_peek(host: &Arc<HostState>, timestamp: Timestamp, peek: Peek) -> Result<OpenedPeek, Refusal> {
-    wait_for_scan(host, timestamp, Progress::Parked(peek), || ()).await
+    let progress =
+        if prefers_archive(host, timestamp, &peek) { Progress::BeforeUpgrade(peek) } else { Progress::Parked(peek) };
+    wait_for_scan(host, timestamp, progress, || ()).await
 }
 
 async fn wait_for_scan(
@@ -390,6 +400,13 @@ async fn wait_for_scan(
                 }
                 Err(refusal) => Box::pin(start_archived_peek(host, timestamp, peek, refusal)).await?,
             },
+            Progress::BeforeUpgrade(peek) => {
+                let opening = host.open_archived_scan(peek.partition, timestamp, &peek.selection, Timestamp::MAX);
+                match wait_with_reports(Box::pin(opening), &report_progress).await {
+                    Err(Refusal::Compacted { .. }) => Progress::Parked(peek),
+                    result => start_scan_job(result?, peek),
+                }
+            }
             Progress::Scanning(job) => return Ok(Ok(job)),
         };
     }
@@ -407,8 +424,11 @@ async fn start_archived_peek(
         return Err(refusal);
     }
     let result = host.open_archived_scan(peek.partition, timestamp, &peek.selection, Timestamp::MAX).await;
-    let scan = result.map_err(|_| refusal)?;
-    Ok(Progress::Scanning(Box::new(ScanJob::new(scan, peek.is_ordered(), peek.plan, peek.max_bytes))))
+    Ok(start_scan_job(result.map_err(|_| refusal)?, peek))
+}
+
+fn start_scan_job(scan: Scan, peek: Peek) -> Progress {
+    Progress::Scanning(Box::new(ScanJob::new(scan, peek.is_ordered(), peek.plan, peek.max_bytes)))
 }
 
 /// Waits for `future`, and meanwhile shows the client that the peek runs, so that it asks no other replica.

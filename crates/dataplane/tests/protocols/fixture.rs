@@ -62,6 +62,7 @@ impl Deployment {
         let client_view = ClusterView {
             pace: pace.subscribe(),
             fallbacks: Arc::default(),
+            upgraded_at: 0,
             node_id: NodeId(0),
             network: bind_network().await,
             metadata: metadata.subscribe(),

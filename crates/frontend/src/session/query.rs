@@ -246,7 +246,8 @@ impl Session {
         self.check_readable(&current, &compiled.list_collections())?;
         // A subscription can run in a later catalog, in which a view has other inputs than at its start.
         let earlier = self.frontend.rewound_catalogs.rewind_catalog(&current.catalog, current.timestamp);
-        SourceInputs::new(earlier.as_ref().unwrap_or(&current.catalog), &compiled.get_row_source().dependencies)
+        let relations = &compiled.get_row_source().dependencies;
+        SourceInputs::new_at(earlier.as_ref().unwrap_or(&current.catalog), relations, current.timestamp)
             .check_loaded_at(&current.catalog, current.timestamp)?;
         Ok((StatementSnapshot { timestamp: current.timestamp, catalog }, current.hold))
     }
@@ -316,7 +317,7 @@ impl Session {
             SubscriptionRequest { plan, catalog, access, as_of: hold, up_to, read_timestamp, parameters, context };
         let mut subscription =
             Box::new(self.connection.run_interruptibly(|| Subscription::start(&self.frontend, request))??);
-        if let Some(up_to) = up_to.filter(|up_to| upgraded_at.is_some() && *up_to > timestamp + 1) {
+        if let Some(up_to) = up_to.filter(|up_to| upgraded_at.is_some() && *up_to > timestamp) {
             self.connection.wait_for(Box::pin(subscription.check_archives(&self.frontend, timestamp..up_to))).await??;
         }
         Ok(subscription)

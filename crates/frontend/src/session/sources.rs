@@ -32,10 +32,15 @@ pub struct SourceInputs {
 impl SourceInputs {
     /// Finds them among `relations` and their inputs.
     pub fn new(catalog: &Catalog, relations: &BTreeSet<CollectionId>) -> Self {
+        Self::new_at(catalog, relations, Timestamp::MAX)
+    }
+
+    /// Like [`Self::new`], in a `catalog` that is rewound to `timestamp`.
+    pub fn new_at(catalog: &Catalog, relations: &BTreeSet<CollectionId>, timestamp: Timestamp) -> Self {
         let sources = catalog.get_sources();
         let relations = relations.iter().filter(|_| sources.list_sources().next().is_some());
-        let tables =
-            relations.flat_map(|id| catalog.list_base_tables(*id)).filter(|id| sources.find_writer(*id).is_some());
+        let tables = relations.flat_map(|id| catalog.list_base_tables_at(*id, timestamp));
+        let tables = tables.filter(|id| sources.find_writer(*id).is_some());
         Self { tables: tables.collect(), loaded_at: OnceLock::new() }
     }
 

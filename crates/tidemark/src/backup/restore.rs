@@ -34,6 +34,10 @@ const MAX_HISTORY_ROUNDS: usize = 10;
 const MEMORY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(120));
 /// A catalog change ends once its items have this size, which keeps it far below the limit of one change.
 const ITEM_BATCH_BYTES: usize = 1 << 20;
+/// The manifests of earlier versions have no checksum.
+const FIRST_CHECKED_FORMAT_VERSION: u64 = 3;
+/// The timestamp of such a manifest may be this far ahead of the clock.
+const MAX_UNCHECKED_LEAD_MS: u64 = 600_000;
 
 /// The options of `tidemark restore`.
 #[derive(clap::Args)]
@@ -55,6 +59,7 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
     let directory = &options.directory;
     let (manifest, mut catalog) = verify_backup(directory)?;
     let Manifest { row_count, timestamp, .. } = manifest;
+    check_timestamp(&manifest, &catalog, options.min_timestamp)?;
     manifest.missing_history.iter().for_each(history::MissingHistory::print_warning);
     if options.verify_only {
         let state =
@@ -68,11 +73,13 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
     let dated_from =
         if manifest.format_version < 3 { timestamp } else { manifest.upgrades.first().copied().unwrap_or(0) };
     catalog.apply_all(catalog.plan_history_upgrade(dated_from, timestamp).as_slice(), timestamp)?;
+    catalog.apply_all(&catalog.plan_summary_upgrade(), timestamp)?;
     if manifest.results_version.is_none() && (dated_from > 0 || catalog.is_restored()) {
         catalog.apply(&CatalogOp::SuspendPasswords, timestamp)?;
     }
     catalog.record_restored_upgrades(manifest.upgrades.iter().copied());
     let (network, control) = &options.target.for_row_transfer().connect().await?;
+    control.wait_for_witnesses().await;
     let start = CatalogOp::Restore { backup_timestamp: timestamp, step: catalog.build_restore_start() };
     // A deployment that will refuse the restore must keep its timeline.
     Catalog::clone(&control.get_metadata().catalog).apply(&start, timestamp)?;
@@ -209,6 +216,27 @@ fn verify_backup(directory: &Path) -> anyhow::Result<(Manifest, Catalog)> {
         manifest.verify_file(directory, &name)?;
     }
     Ok((manifest, catalog))
+}
+
+/// Fails if the timestamp of a `manifest` without a checksum contradicts its `catalog`, or would move the timeline far
+/// beyond the clock and `min_timestamp`. Nothing could move it back.
+fn check_timestamp(manifest: &Manifest, catalog: &Catalog, min_timestamp: Timestamp) -> anyhow::Result<()> {
+    if manifest.format_version >= FIRST_CHECKED_FORMAT_VERSION {
+        return Ok(());
+    }
+    let (timestamp, created_at) =
+        (manifest.timestamp, catalog.list_items().map(|item| item.created_at).fold(0, Ord::max));
+    anyhow::ensure!(
+        created_at <= timestamp,
+        "the manifest is corrupt: its timestamp {timestamp} precedes the creation of a relation at {created_at}"
+    );
+    let known_time = created_at.max(min_timestamp).max(tidemark_runtime::process::read_wall_clock().as_millis() as u64);
+    anyhow::ensure!(
+        timestamp <= known_time.saturating_add(MAX_UNCHECKED_LEAD_MS),
+        "the manifest has no checksum, and its timestamp {timestamp} is far ahead of the clock; if the deployment's \
+         timeline was there, pass --min-timestamp {timestamp}"
+    );
+    Ok(())
 }
 
 async fn load_partition(

@@ -36,6 +36,8 @@ impl Monitor {
             Role::Coordinator => self.check_coordinator().await,
             Role::Frontend => {
                 require(!node.is_draining, "draining")?;
+                let has_witness = !metadata.witnesses.members.is_empty();
+                require(has_witness, "waiting for the first ingest worker")?;
                 let frontend = self.frontend.get().ok_or("not serving SQL yet")?;
                 // Without the leader's feed, the read timestamp can advance here while `metadata` is stale.
                 let result = tokio::time::timeout(STATUS_TIMEOUT, frontend.wait_for_read_snapshot()).await;

@@ -325,7 +325,8 @@ async fn run_frontend(node: BoundNode, mut config: tidemark_frontend::Config) ->
         config.sql_tls_key.get_or_insert_with(|| directory.join(SERVER_KEY_FILE));
     }
     let monitor = node.monitor.clone();
-    let serve_sql = async |context| {
+    let serve_sql = async |context: NodeContext| {
+        context.control.wait_for_witnesses().await;
         monitor.set_frontend(&tidemark_frontend::start(context, config).await?);
         std::future::pending().await
     };

@@ -132,3 +132,22 @@ fn a_release_that_changes_results_has_a_new_results_version() {
     assert_eq!(parse_version(releases[0]), tidemark_runtime::RESULTS_VERSION);
     assert!(!releases[0].contains("\n### Results") || tidemark_runtime::RESULTS_VERSION > parse_version(releases[1]));
 }
+
+#[test]
+fn a_damaged_timestamp_in_a_manifest_without_a_checksum_is_refused() {
+    let directory = extract_archive_directory(ARCHIVE, "backup");
+    let manifest_path = directory.path().join("manifest.json");
+    let manifest = std::fs::read_to_string(&manifest_path).unwrap();
+    for (timestamp, flags, expected) in [
+        ("9799416178429", &[][..], "far ahead of the clock"),
+        ("1599416178429", &[], "precedes the creation"),
+        ("9799416178429", &["--min-timestamp=9799416178429"], "is intact"),
+    ] {
+        let field = format!("\"timestamp\": {timestamp}");
+        std::fs::write(&manifest_path, manifest.replace("\"timestamp\": 1799416178429", &field)).unwrap();
+        let mut command = std::process::Command::new(crate::common::get_binary_path());
+        let output = command.args(["restore", "--verify-only"]).args(flags).arg(directory.path()).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(text.contains(expected) && output.status.success() == (expected == "is intact"), "{text}");
+    }
+}

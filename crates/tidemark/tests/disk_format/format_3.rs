@@ -3,9 +3,10 @@
 //! `fixtures/format-3/generate.py` wrote both with that build, and `queries.tsv` has its answers. They never change.
 //! Edit an answer only when it is corrected on purpose. The upstream of the fixture's sources does not resolve.
 
-use crate::common::{TestCluster, query_error, query_rows};
+use crate::common::{TestCluster, query_error, query_rows, wait_until_rows};
 use crate::disk_format::format_1::{TOPOLOGY, check_objects, connect_as, extract_archive_directory};
 use crate::disk_format::format_2_extended::check_recorded_queries;
+use crate::disk_format::replace_in_snapshot;
 
 pub const ARCHIVE: &str = "../format-3/files.tar.gz";
 const EXPECTED_FILE: &str = "../format-3/expected.tsv";
@@ -52,4 +53,39 @@ async fn a_backup_restores_whole() {
     check_deployment(&cluster).await;
     check_objects(&cluster, EXPECTED_FILE).await;
     check_maintenance(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_restore_keeps_the_history_of_a_view_whose_former_input_is_dropped() {
+    let backup_directory = extract_archive_directory(ARCHIVE, "backup");
+    let cluster = TestCluster::start(&TOPOLOGY);
+    assert!(cluster.run_tool(&["restore", backup_directory.path().to_str().unwrap()]).status.success());
+    let client = cluster.connect(0).await;
+    query_rows(&client, "DROP TABLE checkpointed_live.loads CASCADE").await;
+    assert_eq!(query_rows(&client, "TABLE checkpointed_live.heavy_count AS OF 1799547157246").await, ["2"]);
+}
+
+/// The edited query makes the upgrade change the last row of `largest` from 120 to 1.
+#[tokio::test]
+async fn archived_times_keep_the_rows_of_the_earlier_build() {
+    const LAST_ARCHIVED_TIME: i64 = 1799547212594;
+    let directory = extract_archive_directory(ARCHIVE, "data");
+    let replacements = [("max(total) FROM checkpointed_live", "min(total) FROM checkpointed_live")];
+    replace_in_snapshot(directory.path(), &replacements, |checksum| rmp_serde::to_vec(&checksum).unwrap());
+    // The view starts before the end of its archive, as after a short outage.
+    let flags = ["--set=compute.rebuild-lookback=36500d", "--set=coordinator.default-history=1h"];
+    let cluster = TestCluster::start_in(directory, &[&TOPOLOGY[..], &flags].concat());
+    let client = cluster.connect(0).await;
+    let sql = format!("SELECT min(upper) > {LAST_ARCHIVED_TIME} + 1 FROM tidemark.archives WHERE name = 'largest'");
+    wait_until_rows(&client, &sql, &["t"]).await;
+    for (offset, expected) in [(-1000, "120"), (0, "120"), (1, "1")] {
+        let timestamp = LAST_ARCHIVED_TIME + offset;
+        let sql = format!("TABLE checkpointed_live.largest AS OF {timestamp}");
+        assert_eq!(query_rows(&client, &sql).await, [expected], "{offset}");
+        let sql = format!("SUBSCRIBE checkpointed_live.largest AS OF {timestamp} UP TO {timestamp} + 1");
+        match offset {
+            1 => assert_eq!(query_rows(&client, &sql).await, [format!("{timestamp}|1|1")]),
+            _ => assert_eq!(query_error(&client, &sql).await.0, "72000"),
+        }
+    }
 }

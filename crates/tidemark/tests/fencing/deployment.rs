@@ -213,6 +213,10 @@ impl Deployment {
         self.get_http_client(process).fetch_metric(series).await
     }
 
+    pub fn accepts_sql_connections(&self, frontend: &str) -> bool {
+        std::net::TcpStream::connect(&self.processes[frontend].sql_address).is_ok()
+    }
+
     pub async fn connect(&self, frontend: &str) -> Client {
         let url = format!("postgres://postgres@{}/postgres", self.processes[frontend].sql_address);
         let (client, connection) =

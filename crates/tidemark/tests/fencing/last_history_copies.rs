@@ -112,3 +112,23 @@ async fn a_paused_worker_is_ready_only_with_the_history_that_it_has_missed() {
     let byte_count: u64 = files.filter_map(|file| file.ok()?.metadata().ok()).map(|file| file.len()).sum();
     assert!(byte_count >= 60_000_000, "ingest-2 is ready with {byte_count} bytes of history");
 }
+
+#[tokio::test]
+async fn a_stopped_view_does_not_delay_the_replacement_of_a_dead_worker() {
+    let (mut deployment, client) = start_with_archive(1).await;
+    deployment.kill_processes("compute-0").await;
+    query_rows(&client, "INSERT INTO items VALUES (21)").await;
+    let timestamp = query_integer(&client, "SHOW last_commit_timestamp").await;
+    deployment.kill_processes("ingest").await;
+    for name in ["ingest-0", "ingest-2", "ingest-3"] {
+        deployment.start_process(name, &[]).await;
+    }
+    wait_until_up(&client, "ingest-3").await;
+    let output = deployment.run_tool("frontend-0", &["drain", "ingest-1", "--timeout=60s"]).await;
+    assert!(output.status.success(), "{output:?}");
+    deployment.wait_until_all_ready().await;
+    deployment.start_nodes("compute-0").await;
+    wait_until_archived(&client, timestamp, 3).await;
+    assert_eq!(query_integer(&client, &format!("SELECT total FROM pages AS OF {timestamp}")).await, 21);
+    assert_eq!(query_rows(&client, "SELECT sum(gap_count) FROM tidemark.archives").await, ["0"]);
+}

@@ -176,3 +176,35 @@ async fn a_compute_worker_breaks_the_tie_between_two_ingest_workers() {
     }
     query_rows(&deployment.connect("frontend-0").await, "DROP ROLE r").await;
 }
+
+const WAITING_FOR_FIRST_WORKER: &str = "waiting for the first ingest worker";
+
+#[tokio::test]
+async fn no_frontend_serves_the_empty_deployment_of_coordinators_that_initialize_again() {
+    let mut deployment = Deployment::start(1, 1).await;
+    for name in ["coordinator-0", "frontend-0"] {
+        deployment.kill_processes(name).await;
+        erase_directory(&deployment, name);
+    }
+    deployment.start_process("coordinator-0", &["--initialize"]).await;
+    deployment.start_nodes("frontend").await;
+    deployment.wait_until_ready("coordinator-0").await;
+    deployment.wait_until_unready("frontend-0", WAITING_FOR_FIRST_WORKER).await;
+    assert!(!deployment.accepts_sql_connections("frontend-0"));
+}
+
+#[tokio::test]
+async fn no_ddl_is_possible_without_a_witness() {
+    let mut deployment = Deployment::create(1, 1).await;
+    // One worker then gets no log, which would refuse its drain too.
+    deployment.log_replica_count = 3;
+    deployment.start_process("coordinator-0", &["--initialize"]).await;
+    deployment.start_nodes("frontend").await;
+    deployment.wait_until_ready("coordinator-0").await;
+    deployment.wait_until_unready("frontend-0", WAITING_FOR_FIRST_WORKER).await;
+    assert!(!deployment.accepts_sql_connections("frontend-0"));
+    deployment.start_nodes("ingest").await;
+    query_rows(&deployment.connect("frontend-0").await, "CREATE ROLE auditor").await;
+    let output = deployment.run_tool("frontend-0", &["drain", "ingest-0"]).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("its role as a witness"), "{output:?}");
+}

@@ -58,3 +58,20 @@ async fn a_dropped_view_and_its_dropped_table_and_cluster_serve_the_archive_and_
     let (cluster, _) = assert_history_survives("copied_scans", &change).await;
     wait_for_metric(&cluster, "compute-0", "tidemark_compute_views", |view_count| view_count == 1.0).await;
 }
+
+#[tokio::test]
+async fn a_view_that_has_moved_to_a_source_keeps_its_earlier_times_after_an_eviction() {
+    let (_cluster, client) = start_cluster(1, &[]).await;
+    let schema = "CREATE TABLE loads AS SELECT generate_series(1, 2) AS id;
+        CREATE MATERIALIZED VIEW totals WITH (RETAIN HISTORY FOR '1d') AS SELECT count(*) FROM loads;
+        CREATE MATERIALIZED VIEW dependent WITH (RETAIN HISTORY FOR '1d') AS TABLE totals";
+    let timestamp = commit_statement(&client, schema).await;
+    query_rows(&client, "CREATE SOURCE feed FROM LOAD GENERATOR COUNTER FOR ALL TABLES").await;
+    query_rows(&client, "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT count(*) FROM counter").await;
+    // This exceeds the 8 MiB of earlier catalog versions.
+    for _ in 0..14 {
+        query_rows(&client, &format!("CREATE VIEW filler AS SELECT '{}'::text", "x".repeat(400_000))).await;
+        query_rows(&client, "DROP VIEW filler").await;
+    }
+    assert_eq!(query_rows(&client, &format!("SELECT * FROM totals, dependent AS OF {timestamp}")).await, ["2|2"]);
+}
