@@ -11,4 +11,5 @@ store for the logs would not do, because every checkpoint discards them.
 
 **Cost.** One new control request, whose answer has one entry per written table.
 
-**Remainder.** The tracker is not stored. If the leader too has started from a snapshot that is later than the view's upper, the read still waits.
+**After a restart of the leader.** The tracker was not stored, so the read still waited if the leader too had started from a later snapshot. It is now a part of the replicated state, with one entry per
+written table in each snapshot. The test is `the_last_changes_of_tables_survive_a_snapshot`.

@@ -11,4 +11,4 @@ names, a replacement and an eviction made `SELECT a` return `b` for good.
 
 **Cost.** None.
 
-**Test.** `a_restore_keeps_the_history_of_a_view_whose_former_input_is_dropped` (disk_format).
+**Test.** `a_restore_keeps_the_history_of_a_replaced_view_beyond_an_eviction` (disk_format).

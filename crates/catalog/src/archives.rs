@@ -12,6 +12,15 @@ use crate::layout::Generation;
 use crate::metadata::Metadata;
 use crate::{Catalog, Item};
 
+/// Which times count as retained where the catalog does not show whether they were.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RetainedTimes {
+    /// Only those that an archive is known to have kept, whose absence is a loss.
+    Certain,
+    /// All that it can have kept, so that a worker which is down may have them.
+    Possible,
+}
+
 impl Item {
     /// Lists the archives of this collection.
     pub fn list_archives(&self) -> impl Iterator<Item = PartitionId> {
@@ -34,9 +43,14 @@ impl Catalog {
     }
 
     /// Lists the parts of `times` that the archives of `collection` have kept, unless those times have expired.
-    pub fn list_retained_parts(&self, collection: CollectionId, times: Range<Timestamp>) -> Vec<Range<Timestamp>> {
+    pub fn list_retained_parts(
+        &self,
+        collection: CollectionId,
+        times: Range<Timestamp>,
+        kind: RetainedTimes,
+    ) -> Vec<Range<Timestamp>> {
         let Some(item) = self.get_item(collection) else { return Vec::new() };
-        let mut lower = times.start.max(self.find_first_retained_timestamp(item));
+        let mut lower = times.start.max(self.find_first_retained_timestamp(item, kind));
         let mut parts = Vec::new();
         for load in self.list_restore_intervals() {
             parts.push(lower..load.start.min(times.end));
@@ -49,7 +63,7 @@ impl Catalog {
 
     /// Returns a time from which no earlier, shorter retention of `item` has let history expire. Before the catalog's own
     /// history, such a retention is unknown, and so are the restores of early releases.
-    fn find_first_retained_timestamp(&self, item: &Item) -> Timestamp {
+    fn find_first_retained_timestamp(&self, item: &Item, kind: RetainedTimes) -> Timestamp {
         let expiries = self.list_ended_versions().filter_map(|(ended_at, version)| match version {
             ObjectVersion::Item(id, Some(earlier)) if *id == item.id => {
                 Some(ended_at.saturating_sub(earlier.get_retain_history_ms()))
@@ -57,7 +71,8 @@ impl Catalog {
             }
             _ => None,
         });
-        let starts = [self.get_first_timestamp(item), item.retention_start, self.get_history_since()];
+        let known_since = if kind == RetainedTimes::Certain { self.get_history_since() } else { 0 };
+        let starts = [self.get_first_timestamp(item), item.retention_start, known_since];
         expiries.chain(starts).fold(0, Ord::max)
     }
 }

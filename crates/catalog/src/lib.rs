@@ -52,6 +52,7 @@ use tidemark_repr::{ClusterId, CollectionId, LogId, PartitionId};
 
 pub use apply::{CatalogOp, GrantTarget, RoleOptions};
 pub use apply::{SYSTEM_SCHEMAS, build_dependency_error, check_column_count};
+pub use archives::RetainedTimes;
 pub use capacity::{CatalogCapacity, count_message_bytes};
 pub use conditions::{CatalogCondition, RelationScope};
 pub use decode::{build_failing_plan, decode_with_definitions, has_load_error, is_failing_plan};

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use tidemark_consensus::StateMachine;
 use tidemark_repr::LogPosition;
-use tidemark_timeline::ChangeTracker;
 
 use crate::cluster_version::adopt_version;
 use crate::state::State;
@@ -15,8 +14,6 @@ use crate::stored::decode_command;
 #[derive(Clone, Default)]
 pub(crate) struct SharedState {
     pub(crate) state: Arc<RwLock<State>>,
-    /// Follows the cuts that this process applies. It is not stored.
-    pub(crate) changes: Arc<RwLock<ChangeTracker>>,
 }
 
 /// A replica that cannot apply a committed command must not continue with a different state.
@@ -34,9 +31,6 @@ impl StateMachine for SharedState {
         let result = decode_command(command).and_then(|command| {
             let mut state = self.state.write();
             let is_applied = state.apply_command(&command)?;
-            if is_applied {
-                self.changes.write().record_cut(&command.cut);
-            }
             adopt_version(&state.metadata).map(|()| is_applied)
         });
         exit_on_divergence(result, format_args!("apply the command at index {}", position.index))

@@ -14,7 +14,8 @@ use tidemark_consensus::disk::is_zero;
 use tidemark_protocol::control::{CommitOutcome, RequestId};
 use tidemark_repr::{CollectionId, LogId, LogPosition, SqlResult, Timestamp};
 use tidemark_timeline::{
-    Cut, CutHistory, CutTime, Lineage, LogAdvance, OracleValue, SkippedTime, TransactionId, get_closed_timestamp,
+    ChangeTracker, Cut, CutHistory, CutTime, Lineage, LogAdvance, OracleValue, SkippedTime, TransactionId,
+    get_closed_timestamp,
 };
 
 /// How long the outcome of a transaction is remembered after its deadline, and the result of a request after its cut.
@@ -97,6 +98,9 @@ pub(crate) struct State {
     /// The tables whose log is or recently was down, with the since that their subscribers keep.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) outage_sinces: BTreeMap<CollectionId, Timestamp>,
+    /// The last change of each table, as far as the stored cuts have shown it.
+    #[serde(default)]
+    pub(crate) changes: ChangeTracker,
     /// The highest node identifier ever assigned.
     pub(crate) last_node_id: u32,
     decisions: BTreeMap<TransactionId, Timestamp>,
@@ -137,6 +141,7 @@ impl State {
             self.last_node_id = self.metadata.nodes.keys().map(|id| id.0).fold(self.last_node_id, Ord::max);
         }
         self.last_cut = cut.timestamp;
+        self.changes.record_cut(cut);
         self.timeline_lead_ms = command.timeline_lead_ms.unwrap_or(self.timeline_lead_ms);
         self.skipped_time.record_cut(CutTime { timestamp: cut.timestamp, skipped_ms: command.skipped_ms });
         for advance in &cut.logs {

@@ -352,9 +352,7 @@ impl LeaderTerm {
             ControlRequest::FetchCuts { log, after } => {
                 Some(ControlResponse::Cuts(state.read().get_cut_history(log, after)))
             }
-            ControlRequest::FetchLastChanges => {
-                Some(ControlResponse::LastChanges(self.coordinator.changes.read().clone()))
-            }
+            ControlRequest::FetchLastChanges => Some(ControlResponse::LastChanges(state.read().changes.clone())),
             ControlRequest::FetchWriteLimits(usage) => {
                 Some(ControlResponse::WriteLimits(self.leader.lock().record_write_usage(&usage)))
             }

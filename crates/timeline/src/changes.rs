@@ -1,8 +1,8 @@
 //! When each table last changed, according to the cuts that this node has received.
 //!
 //! Invariant: every cut in `(known_since, latest_cut]` was seen. A gap moves `known_since` forward, so
-//! a missed cut can only make a table look more recently changed than it is. The coordinators, which miss no cut
-//! while they run, have a tracker too, from which a frontend fills its gaps.
+//! a missed cut can only make a table look more recently changed than it is. The coordinators, which miss no cut,
+//! store a tracker too, from which a frontend fills its gaps.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ use crate::Cut;
 const MAX_TABLE_COUNT: usize = 100_000;
 
 /// The last change of each table. A lagging view whose tables have not changed may answer from an earlier time.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ChangeTracker {
     known_since: Timestamp,
     latest_cut: Option<Timestamp>,

@@ -417,6 +417,17 @@ fn a_retried_request_applies_once_and_the_state_survives_a_snapshot() {
 }
 
 #[test]
+fn the_last_changes_of_tables_survive_a_snapshot() {
+    let (mut harness, [node, ..]) = start_with_log();
+    harness.report_head(node, 5, &[(1, 5)]);
+    let changed_at = harness.commit_cut().timestamp;
+    harness.run_for(100);
+    harness.state = State::decode(&harness.state.encode().unwrap()).unwrap();
+    let timestamp = harness.commit_cut().timestamp;
+    assert_eq!(harness.state.changes.find_unchanged_since(&[CollectionId(1)], timestamp), Some(changed_at));
+}
+
+#[test]
 fn no_cut_after_a_registration_names_a_head_of_the_earlier_process() {
     let (mut harness, [node, ..]) = start_with_log();
     let head = Report::LogHead(LogHead { log: LogId(0), position: build_position(7), tables: Vec::new() });

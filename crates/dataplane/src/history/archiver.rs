@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tidemark_catalog::Item;
+use tidemark_catalog::{Item, RetainedTimes};
 use tidemark_client::HistorySource;
 use tidemark_protocol::history::ArchiveStatus;
 use tidemark_protocol::replica::Refusal;
@@ -43,7 +43,13 @@ pub(super) fn build_status(host: &HostState, archive: PartitionId, is_complete: 
     intervals.retain(|interval| interval.end == upper || Some(interval.end) > required_since);
     let (since, catalog) =
         (intervals.first().map_or(0, |interval| interval.start), &host.cluster.get_metadata().catalog);
-    let gaps = list_gaps(&files, catalog, archive.collection, required_since.unwrap_or(Timestamp::MAX));
+    let gaps = list_gaps(
+        &files,
+        catalog,
+        archive.collection,
+        required_since.unwrap_or(Timestamp::MAX),
+        RetainedTimes::Certain,
+    );
     let has_lost_start = gaps.first().is_some_and(|gap| gap.start < since);
     ArchiveStatus {
         since,
@@ -241,7 +247,8 @@ impl Archiver {
 
     /// Returns whether a retained time below `upper` is neither in the files nor computable from the tables' changes.
     async fn lacks_retained_times(&self, upper: Timestamp) -> bool {
-        !self.copier.list_gaps().is_empty() || (self.copier.get_upper() < upper && !self.can_view_continue().await)
+        !self.copier.list_gaps(RetainedTimes::Possible).is_empty()
+            || (self.copier.get_upper() < upper && !self.can_view_continue().await)
     }
 
     /// Returns whether the archive is that of a view, and workers that are up have all later changes of its base tables.
@@ -254,8 +261,15 @@ impl Archiver {
             return false;
         }
         let inputs = sort_by_dependencies([view], |id| metadata.list_inputs(id));
-        let inputs = inputs.into_iter().filter_map(|id| metadata.catalog.get_stored_item(id));
-        for table in Vec::from_iter(inputs.filter(|item| item.as_table().is_some())) {
+        let inputs = Vec::from_iter(inputs.into_iter().filter_map(|id| metadata.catalog.get_stored_item(id)));
+        let lacks_definition = |view: &&Arc<Item>| {
+            let definition = metadata.catalog.find_definition_at(view.id, last_timestamp);
+            definition.is_some_and(|(_, item)| item.revision.defined_at > last_timestamp.max(item.created_at))
+        };
+        if inputs.iter().filter(|item| item.as_materialized_view().is_some()).any(lacks_definition) {
+            return false;
+        }
+        for table in Vec::from_iter(inputs.into_iter().filter(|item| item.as_table().is_some())) {
             for partition in Vec::from_iter(metadata.list_partitions(table.id)) {
                 if !self.has_live_changes(partition, last_timestamp.max(table.created_at)).await {
                     return false;

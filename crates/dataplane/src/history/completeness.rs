@@ -129,7 +129,7 @@ impl Completeness {
 
     /// Invalidates the comparisons that have started before `timestamp`, also the running one.
     pub fn record_absence(&self, timestamp: Timestamp) {
-        self.returned_at.store(timestamp, Ordering::Relaxed);
+        self.returned_at.fetch_max(timestamp, Ordering::Relaxed);
         self.has_returned.notify_one();
     }
 

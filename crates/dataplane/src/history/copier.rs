@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Context;
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, RetainedTimes};
 use tidemark_client::{HistoryClient, HistorySource};
 use tidemark_protocol::history::{ErrorInterval, Extent, HistorySpan};
 use tidemark_protocol::replica::Refusal;
@@ -82,9 +82,15 @@ impl ArchiveCopier {
     }
 
     /// Lists the retained times below the upper at which the directory has neither rows nor an error.
-    pub fn list_gaps(&self) -> Vec<Range<Timestamp>> {
+    pub fn list_gaps(&self, kind: RetainedTimes) -> Vec<Range<Timestamp>> {
         let catalog = &self.client.get_cluster().get_metadata().catalog;
-        list_gaps(&self.directory.get_files(self.archive), catalog, self.archive.collection, self.get_required_since())
+        list_gaps(
+            &self.directory.get_files(self.archive),
+            catalog,
+            self.archive.collection,
+            self.get_required_since(),
+            kind,
+        )
     }
 
     /// Copies what other nodes have of `times`. Returns false if another copy of the archive may have more of them.
@@ -277,13 +283,15 @@ pub(super) fn list_gaps(
     catalog: &Catalog,
     collection: CollectionId,
     since: Timestamp,
+    kind: RetainedTimes,
 ) -> Vec<Range<Timestamp>> {
     let mut gaps = Vec::new();
-    // A restore brings history from before the creation of its relation, but with no known start.
-    let mut lower = catalog.get_item(collection).map_or(0, |item| item.created_at).max(since);
+    // A restore brings history from before the creation of its relation. Earlier releases did not store its start.
+    let item = catalog.get_item(collection).filter(|item| kind == RetainedTimes::Certain && item.retention_start == 0);
+    let mut lower = item.map_or(0, |item| item.created_at).max(since);
     for interval in files.list_intervals() {
         if lower < interval.start {
-            gaps.extend(catalog.list_retained_parts(collection, lower..interval.start));
+            gaps.extend(catalog.list_retained_parts(collection, lower..interval.start, kind));
         }
         lower = since.max(interval.end);
     }

@@ -8,7 +8,7 @@ use tidemark_catalog::metadata::Metadata;
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::Report;
 use tidemark_protocol::history::ArchiveStatus;
-use tidemark_repr::{LogId, PartitionId};
+use tidemark_repr::{LogId, PartitionId, Timestamp};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, MAINTENANCE_INTERVAL};
 use tokio::sync::Semaphore;
@@ -53,11 +53,16 @@ pub(crate) async fn maintain_archives(host: Arc<HostState>, control: ControlClie
     };
     let (mut reported, mut was_history_full) = (BTreeMap::new(), false);
     let (mut published, mut reported_logs) = (host.cluster.published.clone(), BTreeSet::new());
-    let mut seen_timestamp = host.cluster.get_published_timestamp();
+    let (mut seen_timestamp, mut seen_restore_end) = (host.cluster.get_published_timestamp(), 0);
     loop {
         let (metadata, node) = (host.cluster.get_metadata(), host.cluster.node_id);
         let logs = metadata.logs.iter().filter(|(_, log)| log.replicas.contains(&node) || log.retiring.contains(&node));
         let logs = BTreeSet::from_iter(logs.map(|(id, _)| *id));
+        let restore_end = metadata.catalog.get_last_restore_end();
+        // A restore uploads its files only to a majority.
+        if std::mem::replace(&mut seen_restore_end, restore_end) != restore_end && restore_end < Timestamp::MAX {
+            supervisor.archives.values().for_each(|copy| copy.completeness.record_absence(restore_end));
+        }
         let statuses = supervisor.update_archives(&metadata);
         let mut incomplete_logs = supervisor.update_tables(&metadata, &logs, &statuses);
         let incomplete_archives = statuses.iter().filter(|(_, status)| !status.is_complete);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tidemark_catalog::Catalog;
+use tidemark_catalog::{Catalog, RetainedTimes};
 use tidemark_client::{HistoryClient, HistorySource};
 use tidemark_dataplane::{ArchiveCopier, HistoryDirectory, HistoryFile, has_uploaded_files, upload_file};
 use tidemark_protocol::replica::Refusal;
@@ -81,7 +81,7 @@ pub(super) async fn copy_archives(
                 missing_history.push(MissingHistory { relation, first_timestamp, last_timestamp: None });
                 has_lagging_view = true;
             }
-            for gap in copier.list_gaps() {
+            for gap in copier.list_gaps(RetainedTimes::Certain) {
                 let (relation, last_timestamp) = (item.name.to_string(), Some(gap.end - 1));
                 let missing = MissingHistory { relation, first_timestamp: gap.start, last_timestamp };
                 // The partitions of a table often have one gap.

@@ -131,7 +131,9 @@ impl Restorer<'_> {
         let (mut operations, mut byte_count) = (Vec::new(), 0);
         let first_timestamps = history::find_first_timestamps(&history::list_files(self.manifest, self.directory)?);
         for (index, &item) in items.iter().enumerate() {
-            let archive_starts = item.list_archives().filter_map(|archive| first_timestamps.get(&archive).copied());
+            // A table is added without its retention first, and keeps the start of that step.
+            let archives = self.source.get_item(item.id).into_iter().flat_map(|original| original.list_archives());
+            let archive_starts = archives.filter_map(|archive| first_timestamps.get(&archive).copied());
             let mut item =
                 Item { retention_start: archive_starts.fold(item.retention_start, Ord::max), ..item.clone() };
             if let ItemKind::MaterializedView(view) = &mut item.kind {

@@ -177,6 +177,14 @@ pub fn format_rows(messages: &[SimpleQueryMessage]) -> Vec<String> {
     rows.map(|row| (0..row.len()).map(|index| row.get(index).unwrap_or("NULL")).collect::<Vec<_>>().join("|")).collect()
 }
 
+/// Makes the catalog evict all its earlier versions, by exceeding their 8 MiB.
+pub async fn evict_catalog_history(client: &Client) {
+    for _ in 0..14 {
+        query_rows(client, &format!("CREATE VIEW filler AS SELECT '{}'::text", "x".repeat(400_000))).await;
+        query_rows(client, "DROP VIEW filler").await;
+    }
+}
+
 /// Runs `sql`, which must fail, and returns its SQLSTATE and message.
 pub async fn query_error(client: &Client, sql: &str) -> (String, String) {
     let error = client.simple_query(sql).await.err().unwrap_or_else(|| panic!("{sql} succeeded"));

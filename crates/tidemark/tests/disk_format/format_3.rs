@@ -3,7 +3,7 @@
 //! `fixtures/format-3/generate.py` wrote both with that build, and `queries.tsv` has its answers. They never change.
 //! Edit an answer only when it is corrected on purpose. The upstream of the fixture's sources does not resolve.
 
-use crate::common::{TestCluster, query_error, query_rows, wait_until_rows};
+use crate::common::{TestCluster, evict_catalog_history, query_error, query_rows, wait_until_rows};
 use crate::disk_format::format_1::{TOPOLOGY, check_objects, connect_as, extract_archive_directory};
 use crate::disk_format::format_2_extended::check_recorded_queries;
 use crate::disk_format::replace_in_snapshot;
@@ -56,12 +56,12 @@ async fn a_backup_restores_whole() {
 }
 
 #[tokio::test]
-async fn a_restore_keeps_the_history_of_a_view_whose_former_input_is_dropped() {
+async fn a_restore_keeps_the_history_of_a_replaced_view_beyond_an_eviction() {
     let backup_directory = extract_archive_directory(ARCHIVE, "backup");
     let cluster = TestCluster::start(&TOPOLOGY);
     assert!(cluster.run_tool(&["restore", backup_directory.path().to_str().unwrap()]).status.success());
     let client = cluster.connect(0).await;
-    query_rows(&client, "DROP TABLE checkpointed_live.loads CASCADE").await;
+    evict_catalog_history(&client).await;
     assert_eq!(query_rows(&client, "TABLE checkpointed_live.heavy_count AS OF 1799547157246").await, ["2"]);
 }
 

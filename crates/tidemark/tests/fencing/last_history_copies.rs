@@ -2,7 +2,7 @@
 
 use tokio_postgres::Client;
 
-use crate::common::{query_integer, query_rows, wait_until_rows};
+use crate::common::{evict_catalog_history, query_integer, query_rows, wait_until_rows};
 use crate::fencing::deployment::Deployment;
 
 const COPYING_REASON: &str = "copying history";
@@ -131,4 +131,48 @@ async fn a_stopped_view_does_not_delay_the_replacement_of_a_dead_worker() {
     wait_until_archived(&client, timestamp, 3).await;
     assert_eq!(query_integer(&client, &format!("SELECT total FROM pages AS OF {timestamp}")).await, 21);
     assert_eq!(query_rows(&client, "SELECT sum(gap_count) FROM tidemark.archives").await, ["0"]);
+}
+
+/// Restores a view into three ingest workers. Returns a time before the backup at which it counted 20 rows.
+async fn start_with_restored_archive() -> (Deployment, Client, i64) {
+    let original = Deployment::start(1, 1).await;
+    let client = original.connect("frontend-0").await;
+    query_rows(&client, "CREATE MATERIALIZED VIEW totals WITH (RETAIN HISTORY FOR '1h') AS SELECT count(*) FROM items")
+        .await;
+    let timestamp = query_integer(&client, "SELECT mz_now() FROM totals").await;
+    query_rows(&client, "INSERT INTO items VALUES (21)").await;
+    let backup_path = original.get_path("backup").display().to_string();
+    assert!(original.run_tool("frontend-0", &["backup", &backup_path]).await.status.success());
+    let mut deployment = Deployment::create(1, 3).await;
+    deployment.start_process("coordinator-0", &["--initialize"]).await;
+    for role in ["ingest", "compute", "frontend"] {
+        deployment.start_nodes(role).await;
+    }
+    deployment.wait_until_all_ready().await;
+    let output = deployment.run_tool("frontend-0", &["restore", &backup_path]).await;
+    assert!(output.status.success(), "{output:?}");
+    deployment.wait_until_all_ready().await;
+    let client = deployment.connect("frontend-0").await;
+    (deployment, client, timestamp)
+}
+
+#[tokio::test]
+async fn a_worker_that_is_down_keeps_the_last_copy_of_restored_times_also_after_an_eviction() {
+    let (mut deployment, client, timestamp) = start_with_restored_archive().await;
+    deployment.kill_processes("ingest").await;
+    for name in ["ingest-0", "ingest-2"] {
+        std::fs::remove_dir_all(deployment.get_path(&format!("{name}/history"))).unwrap();
+        deployment.start_process(name, &[]).await;
+    }
+    wait_until_rows(&client, "SELECT gap_count FROM tidemark.archives WHERE node = 'ingest-0' AND upper > 0", &["1"])
+        .await;
+    evict_catalog_history(&client).await;
+    deployment.start_process("ingest-3", &[]).await;
+    wait_until_up(&client, "ingest-3").await;
+    let output = deployment.run_tool("frontend-0", &["drain", "ingest-1", "--timeout=8s"]).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("still holds"), "{output:?}");
+    deployment.start_nodes("ingest-1").await;
+    let output = deployment.run_tool("frontend-0", &["drain", "ingest-1", "--timeout=100s"]).await;
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(query_integer(&client, &format!("TABLE public.totals AS OF {timestamp}")).await, 20);
 }

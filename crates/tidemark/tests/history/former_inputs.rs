@@ -68,10 +68,6 @@ async fn a_view_that_has_moved_to_a_source_keeps_its_earlier_times_after_an_evic
     let timestamp = commit_statement(&client, schema).await;
     query_rows(&client, "CREATE SOURCE feed FROM LOAD GENERATOR COUNTER FOR ALL TABLES").await;
     query_rows(&client, "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT count(*) FROM counter").await;
-    // This exceeds the 8 MiB of earlier catalog versions.
-    for _ in 0..14 {
-        query_rows(&client, &format!("CREATE VIEW filler AS SELECT '{}'::text", "x".repeat(400_000))).await;
-        query_rows(&client, "DROP VIEW filler").await;
-    }
+    crate::common::evict_catalog_history(&client).await;
     assert_eq!(query_rows(&client, &format!("SELECT * FROM totals, dependent AS OF {timestamp}")).await, ["2|2"]);
 }
