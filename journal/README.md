@@ -457,6 +457,11 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D792: `drain` counts a worker that is cut off from its peers as a copy, and leaves retained history on one disk](bugs/D792-drain-counts-a-worker-that-is-cut-off.md)
 - [D810: a coordinator that is being removed can lead with a superseded process](bugs/D810-removed-coordinator-campaigns.md)
 - [D838: The upgrade makes the retained history of a replaced or moved view unreadable, also for a superuser](bugs/D838-upgrade-hides-history-of-replaced-view.md)
+- [D925: The restore of a backup of 86331099 loses the history of replaced views, and can return another column](bugs/D925-restore-omits-definition-summaries.md)
+- [D926: Replacing a restored view that is still hydrating discards its retained times since the restore](bugs/D926-replacement-abandons-restored-view.md)
+- [D927: A view that has moved to a source loses its earlier retained times at an eviction](bugs/D927-source-hides-earlier-history.md)
+- [D928: The replacement of a worker that is only down deletes the last copy of a restored history](bugs/D928-replacement-discards-restored-history.md)
+- [D929: After a catalog eviction, the replacement of a worker that is only down deletes the last copy of earlier times](bugs/D929-replacement-discards-history-before-eviction.md)
 - [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
 - [K2: damage to the last fsynced batch passes for a torn tail](bugs/K2-damaged-last-batch.md)
 - [K3: a forced rejoin of a coordinator on a rolled-back disk loses cuts](bugs/K3-forced-rejoin-on-an-old-disk.md)
