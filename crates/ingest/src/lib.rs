@@ -15,6 +15,7 @@
 mod checkpoint;
 mod closed_replicas;
 mod frontiers;
+mod intermediate_rows;
 mod load;
 mod memory_grants;
 mod protocol;

@@ -14,13 +14,14 @@ use std::sync::Arc;
 use tidemark_consensus::Error as ConsensusError;
 use tidemark_dataplane::{ChangeSpill, HostedPartition};
 use tidemark_repr::memory::{MemoryClass, MemoryPool};
-use tidemark_repr::{PartitionId, RowBatch, SqlResult, Timestamp, work};
+use tidemark_repr::{PartitionId, RowBatch, SqlResult, Timestamp, UpdateBatch, work};
 use tidemark_runtime::timing::{RETRY_INTERVAL, SPILL_TIMEOUT};
 use tidemark_store::Partition;
 use tokio::time::Instant;
 
 use super::ReplicaContext;
 use crate::checkpoint::LoadPolicy;
+use crate::intermediate_rows::IntermediateRowFilter;
 use crate::memory_grants::ROW_OVERHEAD_BYTES;
 use crate::table_writer::{SLICE_BYTES, TableWriter};
 use crate::tables::{SliceScheduler, Table};
@@ -85,8 +86,15 @@ impl<'a> BoundedWriter<'a> {
 }
 
 /// Moves the changes at `timestamp` from `store` to `spill`, and frees all older history.
-fn spill_slices(store: &Partition, timestamp: Timestamp, spill: &mut ChangeSpill) -> anyhow::Result<()> {
-    let mut changes = work::run_blocking(|| store.take_open_changes(timestamp));
+fn spill_slices(
+    store: &Partition,
+    timestamp: Timestamp,
+    filter: &mut IntermediateRowFilter,
+    spill: &mut ChangeSpill,
+) -> anyhow::Result<()> {
+    let changes = work::run_blocking(|| store.take_open_changes(timestamp));
+    let changes = changes.map(|batch| UpdateBatch::new(timestamp, filter.filter_changes(store, batch.rows)));
+    let mut changes = changes.filter(|batch| !batch.is_empty());
     Ok(changes.try_for_each(|batch| spill.write_batch(batch)).map_err(ConsensusError::Storage)?)
 }
 
@@ -100,6 +108,7 @@ impl SliceScheduler for BoundedWriter<'_> {
         // An admitted write that fits its estimate stays below the first threshold. A replay leaves the rest to the other logs.
         let class = if self.is_served { MemoryClass::Release } else { MemoryClass::Growth };
         let (timestamp, mut spill, mut claim) = (writer.get_timestamp(), None, None);
+        let mut filter = IntermediateRowFilter::default();
         while !writer.is_complete() {
             let mut needs_memory = false;
             if self.applied_bytes >= SLICE_BYTES {
@@ -110,7 +119,7 @@ impl SliceScheduler for BoundedWriter<'_> {
                     spill = Some(self.start_spill(partition, &table.store, timestamp)?);
                 }
                 if let Some(spill) = &mut spill {
-                    spill_slices(&table.store, timestamp, spill)?;
+                    spill_slices(&table.store, timestamp, &mut filter, spill)?;
                     if MemoryPool::get_current().get_excess_bytes(MemoryClass::Cut) > 0 {
                         table.store.clear_indexes(true);
                     }
@@ -123,7 +132,10 @@ impl SliceScheduler for BoundedWriter<'_> {
             self.applied_bytes += writer.apply_slice(table, needs_memory);
         }
         if let Some(mut spill) = spill {
-            spill_slices(&table.store, timestamp, &mut spill)?;
+            spill_slices(&table.store, timestamp, &mut filter, &mut spill)?;
+            while let Some(rows) = filter.take_deferred_rows(&table.store) {
+                spill.write_batch(UpdateBatch::new(timestamp, rows)).map_err(ConsensusError::Storage)?;
+            }
             spill.finish_file(timestamp).map_err(ConsensusError::Storage)?;
         }
         Ok(())

@@ -117,6 +117,34 @@ async fn a_change_feed_that_updates_the_same_rows_repeatedly_fits_the_memory() {
 }
 
 #[tokio::test]
+async fn repeated_updates_that_spill_write_a_few_times_their_net_change() {
+    let cluster = start_with_ingest_limit(LIMIT_MIB, &[]);
+    let client = cluster.connect(0).await;
+    let statements = [
+        "CREATE TABLE documents (id int PRIMARY KEY, body text, version int DEFAULT 0) WITH (RETAIN HISTORY FOR '1h')",
+        "CREATE MATERIALIZED VIEW versions AS SELECT version, count(*) FROM documents WHERE id > 0 GROUP BY 1",
+        // They make the average row small.
+        "INSERT INTO documents SELECT -id, 'e' FROM generate_series(1, 100000) id",
+    ];
+    for sql in statements {
+        query_rows(&client, sql).await;
+    }
+    insert_documents(&client, "documents", 800).await;
+    let timestamp = query_integer(&client, "SELECT mz_now()").await;
+    let lines: String = (0..8 * 800).map(|index| format!("U\t{}\t{}\n", 1 + index % 800, 1 + index / 800)).collect();
+    copy_lines(&client, "COPY documents (id, version) FROM STDIN WITH (CHANGES)", lines).await;
+    wait_until_rows(&client, "TABLE versions", &["8|800"]).await;
+    let old_row =
+        format!("SELECT version, body = repeat(md5('7'), 3125) FROM documents WHERE id = 7 AS OF {timestamp}");
+    assert_eq!(query_rows(&client, &old_row).await, ["0|t"]);
+    let node = cluster.get_node("ingest-0");
+    assert!(node.fetch_metric("tidemark_log_spilled_writes_total").await >= 1.0, "the cut has fitted the memory");
+    // The rows have 80 MB, and all their versions 1,280 MB.
+    let history_bytes = node.fetch_metric("tidemark_history_written_bytes_total").await;
+    assert!(history_bytes < 800e6, "the history has {history_bytes} bytes");
+}
+
+#[tokio::test]
 async fn a_copy_of_narrow_rows_needs_only_a_few_write_buffers_of_its_frontend() {
     let flags =
         ["--ingest-workers=1", "--set=frontend.write-buffer-bytes=2000000", "--set=frontend.max-memory-bytes=16000000"];
