@@ -163,15 +163,22 @@ impl<'a> Restoration<'a> {
     }
 
     /// Starts at `preferred_since`, or else at the earliest waiting reader, or else at the earliest required time.
+    ///
+    /// An attempt computes one definition and the switch to the next, and the later definitions go first. Their inputs are then
+    /// restored when a switch needs them, so no attempt waits for those with its slot, and no two views wait for each other.
     fn choose_attempt(&self, preferred_since: Option<Timestamp>) -> Option<Attempt> {
         let required_since = self.view.get_required_since();
         let requested_times = self.partition.upgrade()?.list_requested_times();
         let starts = preferred_since.into_iter().chain(requested_times).chain([required_since]);
         let mut starts = starts.filter(|since| *since >= required_since);
         let attempt = starts.find_map(|since| self.plan.find_attempt(since))?;
+        let metadata = self.view.worker.control.get_metadata();
+        let definition = metadata.catalog.find_definition_at(self.view.item.id, attempt.last - 1);
+        let defined_at = definition.map(|(_, item)| item.revision.defined_at).filter(|start| *start < attempt.last);
+        let since = attempt.since.max(defined_at.unwrap_or(0));
         let margin_ms = RETRY_MARGIN_MS * self.retries.compacted_count.saturating_sub(MAX_EXACT_RETRY_COUNT);
         let needs_snapshot = attempt.needs_snapshot || self.stores_all_snapshots;
-        Some(Attempt { since: (attempt.since + margin_ms).min(attempt.last - 1), needs_snapshot, ..attempt })
+        Some(Attempt { since: (since + margin_ms).min(attempt.last - 1), needs_snapshot, ..attempt })
     }
 
     /// Handles the end of `attempt` after the time `cursor`. Returns where the next one should start.

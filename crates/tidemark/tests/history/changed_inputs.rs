@@ -2,6 +2,9 @@
 
 use crate::history::*;
 
+/// A resume of a one-row view needs this long only if replays wait for each other. Its hold lasts 60 s.
+const STALL_TIMEOUT_SETTING: &str = "SET statement_timeout = '20s'";
+
 /// Subscribes to `name` until its hold is stored, and returns a position.
 async fn subscribe_briefly(client: &Client, name: &str) -> i64 {
     let timestamp = query_integer(client, "SELECT mz_now()").await;
@@ -51,4 +54,61 @@ async fn views_that_have_reversed_their_dependency_replay_each_other() {
     wait_for_metric(&cluster, "compute-0", "tidemark_compute_views", |view_count| view_count == 2.0).await;
     cluster.get_node("compute-0").send_signal(libc::SIGKILL);
     assert_eq!(fetch_changes(&client, "totals", position).await, ["-1|11", "1|12"]);
+}
+
+#[tokio::test]
+async fn repeated_reversals_of_a_dependency_are_replayed_without_a_stall() {
+    let (cluster, client) = start_cluster(1, &["--restart-delay=100ms", "--set=compute.rebuild-lookback=100ms"]).await;
+    query_rows(&client, "CREATE TABLE scans AS SELECT 10 AS weight").await;
+    let define_views = |[first, second]: [&str; 2], addend: usize| {
+        format!(
+            "CREATE OR REPLACE MATERIALIZED VIEW {first} AS SELECT weight + {addend} AS weight FROM scans;
+            CREATE OR REPLACE MATERIALIZED VIEW {second} AS SELECT weight + {addend} AS weight FROM {first}"
+        )
+    };
+    query_rows(&client, &define_views(["details", "totals"], 0)).await;
+    let position = subscribe_briefly(&client, "totals").await;
+    let (mut expected, mut weight) = (Vec::new(), 10);
+    for index in 1..=12 {
+        let (names, factor) = if index % 2 == 0 { (["details", "totals"], 2) } else { (["totals", "details"], 1) };
+        query_rows(&client, &define_views(names, index)).await;
+        expected.push(format!("-1|{}", std::mem::replace(&mut weight, 10 + factor * index)));
+        expected.push(format!("1|{weight}"));
+        // One preemption can pass over switches that are nearer to each other.
+        tokio::time::sleep(std::time::Duration::from_millis(1200)).await;
+    }
+    expected.sort();
+    wait_for_metric(&cluster, "compute-0", "tidemark_compute_views", |view_count| view_count == 2.0).await;
+    cluster.get_node("compute-0").send_signal(libc::SIGKILL);
+    query_rows(&client, STALL_TIMEOUT_SETTING).await;
+    assert_eq!(fetch_changes(&client, "totals", position).await, expected);
+}
+
+#[tokio::test]
+async fn many_views_that_have_moved_to_an_intermediate_view_are_replayed_without_a_stall() {
+    let topology =
+        ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
+    let cluster = TestCluster::start(
+        &[&topology[..], &["--restart-delay=100ms", "--set=compute.rebuild-lookback=100ms"]].concat(),
+    );
+    let client = connect_client(&cluster).await;
+    let schema = "CREATE TABLE scans AS SELECT 10 AS weight; CREATE MATERIALIZED VIEW base AS TABLE scans;
+        CREATE MATERIALIZED VIEW staging AS TABLE base";
+    query_rows(&client, schema).await;
+    let names = Vec::from_iter((0..24).map(|index| format!("report_{index}")));
+    let define_views = |query: &str| {
+        String::from_iter(names.iter().map(|name| format!("CREATE OR REPLACE MATERIALIZED VIEW {name} AS {query};")))
+    };
+    query_rows(&client, &define_views("TABLE scans")).await;
+    let mut positions = Vec::new();
+    for name in &names {
+        positions.push(subscribe_briefly(&client, name).await);
+    }
+    query_rows(&client, &define_views("SELECT weight + 1 AS weight FROM staging")).await;
+    wait_for_metric(&cluster, "compute-0", "tidemark_compute_views", |view_count| view_count == 26.0).await;
+    cluster.get_node("compute-0").send_signal(libc::SIGKILL);
+    query_rows(&client, STALL_TIMEOUT_SETTING).await;
+    for (name, position) in names.iter().zip(positions) {
+        assert_eq!(fetch_changes(&client, name, position).await, ["-1|10", "1|11"]);
+    }
 }
