@@ -14,9 +14,12 @@ does the ordered query of 1,200 such rows. It also shows with 60 MB on a worker 
 **Promise.** HIST-2 keeps retained times readable. `docs/reference/limits.md` has the limit of a quarter of the worker's memory in both releases. The cost in
 [C602](C602-scan-copies-kill-all-replicas.md) names only concurrent reads.
 
-**Cause** (by reading, not confirmed). Since the fix of C602, `Scan` (`crates/store/src/scan.rs`) keeps all corrections until its last pass, and `estimate_copied_bytes` counts them exactly,
-with the sort window. The corrections are whole rows, also if the query needs two narrow columns. Why 86331099 stayed below the same limit was not determined.
+**Cause.** Since the fix of C602, `Scan` (`crates/store/src/scan.rs`) keeps all corrections until its last pass, and counts them exactly. They are whole rows, also if the query
+needs two narrow columns, and a scan that pauses between pages must fit them into the limit. It also asked the pool for another half of them, for the growth of a table
+whose size depends only on their number. Why 86331099 stayed below the same limit was not determined.
 
-**Workaround.** Omit `ORDER BY`, and sort in the client.
+**Fix.** A scan whose copies do not fit a pause computes the rest of its result instead, if that is at most a quarter of them, and pauses with only that. The growth is estimated from the number of rows.
 
-**Status.** Open. `tests/known_issues/ordered_read_of_deleted_rows_fails.py` is its expected failure.
+**Cost.** Such a scan reads all its rows, also below a `LIMIT`. An old read still needs the memory of the changes that it undoes.
+
+**Test.** `an_ordered_read_of_deleted_rows_needs_no_pause_with_its_copies` in `crates/tidemark/tests/resource_limits/scan_copies.rs` fails without the fix. Two smaller variants with 20 idle cursors did not.

@@ -179,7 +179,8 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         if byte_count <= UNCHECKED_COPY_BYTES || (self.undo_blocks.is_empty() && self.sort_window.is_none()) {
             return Ok(());
         }
-        MemoryPool::get_current().check_allocation(MemoryClass::Query, byte_count - self.copied_bytes / 2)
+        let growth_bytes = (self.copied_bytes / 2).min(2 * self.corrections.len() * size_of::<SortedRow>());
+        MemoryPool::get_current().check_allocation(MemoryClass::Query, byte_count - self.copied_bytes + growth_bytes)
     }
 
     fn needs_pass(&self) -> bool {

@@ -16,7 +16,7 @@ use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Sender};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 
-use super::server::{open_peek, wait_with_reports};
+use super::server::{ScanJob, open_peek, wait_with_reports};
 use crate::host::HostState;
 
 /// The most scans of one frontend. They are not parked peeks, so that idle cursors cannot make other reads fail.
@@ -25,6 +25,8 @@ const MAX_SCAN_COUNT: usize = 16_384;
 const PIN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A scan of a time that the indexes lack pins a later one, which has no hold. It ends if its partition has more pinned times.
 const MAX_PINNED_TIME_COUNT: usize = 32;
+/// A scan that cannot pause completes if its copies are this many times larger than its remaining result.
+const MIN_COPY_TO_RESULT_RATIO: usize = 4;
 
 pub(crate) async fn serve_paged_peeks(
     host: Arc<HostState>,
@@ -118,7 +120,9 @@ impl PagedPeek {
             Err(outcome) => return Ok(outcome),
         };
         let was_held = self.inspect_pins(partition).is_some_and(|(is_held, _)| is_held);
+        let mut reservation = None;
         loop {
+            reservation.take_if(|_| job.is_some());
             if let Some(running) = job.take_if(|_| rows.is_empty()) {
                 match wait_with_reports(Box::pin(running.read_page(page_bytes)), report_progress).await {
                     Ok(page) => (rows, job) = page,
@@ -129,11 +133,18 @@ impl PagedPeek {
             if rows.is_empty() && job.is_none() {
                 return Ok(page);
             }
-            let copied_bytes = job.as_ref().map_or(0, |job| job.scan.estimate_copied_bytes());
-            let _reservation = match reserve_copied_bytes(&self.copy_budget, copied_bytes) {
-                Ok(reservation) => reservation,
-                Err(error) => return Ok(Outcome::Failed(error)),
-            };
+            if let Some(running) = job.take() {
+                match reserve_copied_bytes(&self.copy_budget, running.scan.estimate_copied_bytes()) {
+                    Ok(permit) => (job, reservation) = (Some(running), Some(permit)),
+                    Err(error) => {
+                        let completion = Box::pin(self.complete_scan(running, &mut rows));
+                        reservation = wait_with_reports(completion, report_progress).await;
+                        if reservation.is_none() {
+                            return Ok(Outcome::Failed(error));
+                        }
+                    }
+                }
+            }
             self.send_outcome(page, false);
             page_bytes = loop {
                 if let Ok(request) = tokio::time::timeout(PIN_CHECK_INTERVAL, requests.recv()).await {
@@ -146,6 +157,16 @@ impl PagedPeek {
                 }
             };
         }
+    }
+
+    /// Appends the remaining result of `job`, whose copies are too large for a pause, to `rows`, and returns their reservation.
+    /// The copies are whole rows, so the result can be much smaller. Returns `None` if it is not, or if a row fails, which a limit may skip.
+    async fn complete_scan(&self, job: Box<ScanJob>, rows: &mut RowBatch) -> Option<SemaphorePermit<'_>> {
+        let free_bytes = self.copy_budget.available_permits() << 10;
+        let limit_bytes = free_bytes.min(job.scan.estimate_copied_bytes() / MIN_COPY_TO_RESULT_RATIO);
+        let Ok((remaining_rows, None)) = job.read_page(limit_bytes).await else { return None };
+        *rows = rows.iter().chain(&remaining_rows).collect();
+        reserve_copied_bytes(&self.copy_budget, rows.get_byte_size()).ok()
     }
 
     /// Returns whether the indexes of `partition` keep the scan's time anyway, and the number of times that scans pin.

@@ -48,6 +48,27 @@ async fn reads_that_undo_a_bulk_update_wait_or_fail_within_the_limit() {
 }
 
 #[tokio::test]
+async fn an_ordered_read_of_deleted_rows_needs_no_pause_with_its_copies() {
+    let cluster = start_with_ingest_limit(512, &["--set=coordinator.default-history=1s"]);
+    let client = cluster.connect(0).await;
+    let table =
+        "CREATE TABLE documents (id int PRIMARY KEY, body text, dock int DEFAULT 0) PARTITION BY HASH (id) PARTITIONS 1
+        WITH (RETAIN HISTORY FOR '1h'); CREATE INDEX ON documents (dock, id)";
+    query_rows(&client, table).await;
+    // They exceed the quarter of the limit that paused scans may keep.
+    insert_documents(&client, "documents", 1500).await;
+    let timestamp = query_integer(&client, "SELECT mz_now()").await;
+    for remainder in 0..15 {
+        query_rows(&client, &format!("DELETE FROM documents WHERE id % 15 = {remainder}")).await;
+    }
+    // Only then do the reads copy the changes.
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    let sql = format!("SELECT id FROM documents ORDER BY dock, id AS OF {timestamp}");
+    assert!(query_rows(&client, &sql).await == Vec::from_iter((1..=1500).map(|id| id.to_string())));
+    assert_peak_within_cap(&cluster, "ingest-0", 512);
+}
+
+#[tokio::test]
 async fn a_backup_of_a_table_that_fills_half_of_its_worker_stays_within_the_limit() {
     let cluster = start_with_ingest_limit(LIMIT_MIB, &[]);
     let client = cluster.connect(0).await;
