@@ -72,11 +72,17 @@ impl CollectionGraph for Metadata {
     }
 
     fn list_new_inputs(&self, after: Timestamp) -> impl Iterator<Item = (CollectionId, Timestamp)> {
+        // A resume also passes a definition that has ended before the leader has seen it.
+        let ended_views = self.catalog.list_ended_items(after).filter(|item| item.is_plain_view());
+        let ended_views = ended_views.map(|item| (item, item.renamed_at.max(item.revision.defined_at)));
+        let ended_inputs = ended_views.filter(move |(_, changed_at)| *changed_at > after);
+        let ended_inputs =
+            ended_inputs.flat_map(|(item, changed_at)| item.dependencies.iter().map(move |id| (*id, changed_at)));
         let changes = self.catalog.list_items().filter_map(move |item| {
             let changed_at = item.renamed_at.max(if item.is_plain_view() { item.revision.defined_at } else { 0 });
             (changed_at > after).then_some((item.id, changed_at))
         });
-        changes.flat_map(|(id, changed_at)| {
+        changes.chain(ended_inputs).flat_map(|(id, changed_at)| {
             let inputs = self.catalog.list_reachable_items(id, Item::is_plain_view).into_iter();
             inputs.filter(|input| input.is_collection()).map(move |input| (input.id, changed_at))
         })

@@ -153,6 +153,15 @@ impl Catalog {
         self.history.since
     }
 
+    /// Lists the versions of items that have ended after `timestamp`, as far as the history has them.
+    pub(crate) fn list_ended_items(&self, timestamp: Timestamp) -> impl Iterator<Item = &Arc<Item>> {
+        let versions = self.history.versions.iter().rev().take_while(move |version| version.to > timestamp);
+        versions.filter_map(|version| match &version.object {
+            ObjectVersion::Item(_, item) => item.as_ref(),
+            _ => None,
+        })
+    }
+
     /// Returns the size of the earlier versions, which is at most [`MAX_HISTORY_BYTES`].
     pub fn count_history_bytes(&self) -> u64 {
         self.history.count_bytes_before(self.history.versions.len())

@@ -112,3 +112,24 @@ async fn many_views_that_have_moved_to_an_intermediate_view_are_replayed_without
         assert_eq!(fetch_changes(&client, name, position).await, ["-1|10", "1|11"]);
     }
 }
+
+#[tokio::test]
+async fn a_position_outlives_the_default_history_of_an_input_between_two_quick_replacements() {
+    let (_cluster, client) = start_cluster(1, &[]).await;
+    query_rows(&client, "CREATE TABLE scans AS SELECT 1 AS id; CREATE TABLE clock (id int)").await;
+    let (mut positions, mut last_timestamp) = (Vec::new(), 0);
+    for index in 0..4 {
+        let schema =
+            format!("CREATE TABLE staged_{index} AS SELECT 2 AS id; CREATE VIEW report_{index} AS TABLE scans");
+        query_rows(&client, &schema).await;
+        positions.push(subscribe_briefly(&client, &format!("report_{index}")).await);
+        for input in [&format!("staged_{index}"), "scans"] {
+            let replacement = format!("CREATE OR REPLACE VIEW report_{index} AS TABLE {input}");
+            last_timestamp = commit_statement(&client, &replacement).await;
+        }
+    }
+    wait_until_compacted(&client, "clock", last_timestamp + 500).await;
+    for (index, position) in positions.into_iter().enumerate() {
+        assert_eq!(fetch_changes(&client, &format!("report_{index}"), position).await, ["-1|1", "-1|2", "1|1", "1|2"]);
+    }
+}
