@@ -11,6 +11,7 @@ use crate::change_block::{ChangeBlock, hash_key};
 use crate::cursor::{Cursor, ReadStep, STEP_BYTES};
 use crate::error_history::add_error;
 use crate::partition::{Partition, ReadError};
+use crate::row_class::RowClass;
 use crate::selection::{ScanOrder, Selection, extract_key};
 use crate::sort_window::{SortWindow, SortedRow, measure_copy};
 use crate::version::Sequence;
@@ -36,6 +37,7 @@ pub struct Scan<P: Deref<Target = Partition> = Arc<Partition>> {
     horizon: Sequence,
     entry_cost: usize,
     selection: Selection,
+    row_class: RowClass,
     errors: Vec<(SqlError, Diff)>,
     /// The batches between the requested time and `index_timestamp` that are not in `corrections` yet.
     undo_blocks: Vec<Arc<ChangeBlock>>,
@@ -89,6 +91,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
             horizon,
             sort_window: if is_cursor_ordered { None } else { create_sort_window(&selection) },
             copied_bytes: 0,
+            row_class: RowClass::ALL,
             selection,
             errors: errors.into_iter().collect(),
             undo_blocks,
@@ -119,6 +122,12 @@ impl<P: Deref<Target = Partition>> Scan<P> {
         }
     }
 
+    /// Omits the rows outside `row_class`. No chunk may have been read, and no change added.
+    pub fn restrict_rows(&mut self, row_class: RowClass) {
+        assert!(self.corrections.is_empty(), "a scan is restricted after its first correction");
+        self.row_class = row_class;
+    }
+
     /// Returns the number of changes that the scan has yet to undo, because its time is older than the indexes.
     pub fn count_undo_rows(&self) -> usize {
         self.undo_blocks.iter().map(|block| block.get_row_count()).sum()
@@ -128,7 +137,7 @@ impl<P: Deref<Target = Partition>> Scan<P> {
     /// of. This extends a scan to times whose changes are outside the partition.
     pub fn add_changes(&mut self, batch: &UpdateBatch, sign: Diff) {
         self.sort_window = create_sort_window(&self.selection);
-        for (row, diff) in &batch.rows {
+        for (row, diff) in batch.rows.iter().filter(|(row, _)| self.row_class.has_row(row)) {
             add_correction(&mut self.corrections, &mut self.copied_bytes, &self.selection, row, sign * diff);
         }
         if !batch.errors.is_empty() {
@@ -219,17 +228,25 @@ impl<P: Deref<Target = Partition>> Scan<P> {
     }
 
     fn undo_block(&mut self, block: &ChangeBlock) {
-        let Self { selection, corrections, copied_bytes, .. } = self;
+        let Self { selection, row_class, corrections, copied_bytes, .. } = self;
         let key = self.key_hash.map(|hash| (selection.get_columns(), hash));
-        let undo_update = |row: &RowRef, diff: Diff| add_correction(corrections, copied_bytes, selection, row, -diff);
+        let undo_update = |row: &RowRef, diff: Diff| {
+            if row_class.has_row(row) {
+                add_correction(corrections, copied_bytes, selection, row, -diff);
+            }
+        };
         block.visit_rows(self.timestamp + 1..=self.index_timestamp, key, undo_update);
     }
 
     fn read_index(&mut self, entry_budget: usize, rows: &mut RowBatchBuilder) {
-        let Self { selection, corrections, copied_bytes, sort_window, cursor: Some(cursor), .. } = self else {
+        let Self { selection, row_class, corrections, copied_bytes, sort_window, cursor: Some(cursor), .. } = self
+        else {
             return;
         };
         let visit = |row: &RowRef, mut count: Diff| {
+            if !row_class.has_row(row) {
+                return;
+            }
             // Each pass needs all corrections, and adds them at its end.
             if let Some(window) = sort_window {
                 return window.push_row(extract_key(row, selection.get_columns()), row, count);

@@ -7,7 +7,7 @@ use tidemark_protocol::replica::Refusal;
 use tidemark_repr::memory::{MemoryAccount, MemoryClass, MemoryKind, MemoryPool};
 use tidemark_repr::{Diff, PartitionId, Stage, Timestamp, UpdateBatch, work};
 use tidemark_runtime::pool::{self, Priority};
-use tidemark_store::{Partition, Scan, Selection};
+use tidemark_store::{Partition, RowClass, Scan, Selection};
 use tokio::sync::Semaphore;
 
 use super::chunks::{ChangePrefix, ChangeReader};
@@ -101,16 +101,17 @@ fn build_refusal(files: &FileSet, timestamp: Timestamp, miss: &MemoryMiss) -> Re
 }
 
 impl HostState {
-    /// Starts reading `selection` of `replica` at `timestamp`, wherever its history is.
+    /// Starts reading the rows of `selection` and `row_class` of `replica` at `timestamp`, wherever its history is.
     pub async fn open_scan(
         &self,
         replica: &Replica,
         timestamp: Timestamp,
         selection: Selection,
+        row_class: RowClass,
     ) -> Result<Scan, Refusal> {
         // This precedes the read, which may miss a snapshot that is stored meanwhile.
         let is_final = replica.snapshot_requests.has_request_ended(timestamp);
-        let result = self.open_stored_scan(replica, timestamp, selection).await;
+        let result = self.open_stored_scan(replica, timestamp, selection, row_class).await;
         let is_pending = matches!(result, Err(Refusal::Compacted { .. }))
             && !is_final
             && replica.snapshot_requests.request_snapshot(timestamp, &self.cluster.compaction.borrow());
@@ -122,9 +123,10 @@ impl HostState {
         replica: &Replica,
         timestamp: Timestamp,
         selection: Selection,
+        row_class: RowClass,
     ) -> Result<Scan, Refusal> {
-        let open_archived = |since| self.open_archived_scan(replica.id, timestamp, &selection, since);
-        let local_result = self.open_local_scan(replica.id, Some(replica), timestamp, &selection).await;
+        let open_archived = |since| self.open_archived_scan(replica.id, timestamp, &selection, row_class, since);
+        let local_result = self.open_local_scan(replica.id, Some(replica), timestamp, &selection, row_class).await;
         self.fall_back_to_archive(replica, timestamp, local_result, open_archived).await
     }
 
@@ -154,11 +156,13 @@ impl HostState {
         partition: PartitionId,
         timestamp: Timestamp,
         selection: &Selection,
+        row_class: RowClass,
         since: Timestamp,
     ) -> Result<Scan, Refusal> {
         let fetch_scan = |source| async move {
             let mut remote_scan = self.history_client.create_scan(source, timestamp, selection.clone());
             let mut scan = create_empty_scan(timestamp, selection.clone());
+            scan.restrict_rows(row_class);
             while let Some(batch) = remote_scan.fetch_batch().await? {
                 scan = self.read_limits.add_changes(scan, vec![batch], 1).await?;
             }
@@ -223,12 +227,14 @@ impl HostState {
         replica: Option<&Replica>,
         timestamp: Timestamp,
         selection: &Selection,
+        row_class: RowClass,
     ) -> Result<Scan, Refusal> {
         self.check_restore_ended(partition, timestamp).await?;
-        let plan = match self.find_earlier_results(partition, timestamp).filter(|_| replica.is_none()) {
+        let mut plan = match self.find_earlier_results(partition, timestamp).filter(|_| replica.is_none()) {
             Some(parts) => ScanPlan { scan: create_empty_scan(timestamp, selection.clone()), parts, sign: 1 },
             None => self.plan_local_scan(partition, replica, timestamp, selection)?,
         };
+        plan.scan.restrict_rows(row_class);
         self.load_parts(plan).await
     }
 

@@ -11,7 +11,7 @@ use tidemark_protocol::replica::Refusal;
 use tidemark_repr::{Diff, PartitionId, RowBatchBuilder, SqlError, SqlState, Timestamp, UpdateBatch, work};
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_runtime::timing::OPERATION_TIMEOUT;
-use tidemark_store::{Scan, Selection};
+use tidemark_store::{RowClass, Scan, Selection};
 use tokio::time::Instant;
 
 use super::FilePurpose;
@@ -92,7 +92,7 @@ impl HistoryServer {
                 server.continue_changes(host.open_local_changes(partition, replica, after, REPLY_BYTES)?).await
             }
             HistoryOperation::OpenScan(timestamp, selection) => {
-                let scan = host.open_local_scan(partition, replica, timestamp, &selection).await?;
+                let scan = host.open_local_scan(partition, replica, timestamp, &selection, RowClass::ALL).await?;
                 server.start_scan(Box::new(scan), timestamp).await
             }
             HistoryOperation::OpenSnapshot(timestamp) => {

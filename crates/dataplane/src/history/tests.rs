@@ -58,7 +58,8 @@ async fn a_large_snapshot_is_served_without_the_memory_of_reads() {
     node.get_pool().set_limit_bytes(1 << 30);
     node.get_pool().record_sample(1 << 30);
     let _full_node = node.enter();
-    let refusal = host.state.open_local_scan(PARTITION, None, 15, &Selection::All).await.err();
+    let refusal =
+        host.state.open_local_scan(PARTITION, None, 15, &Selection::All, tidemark_store::RowClass::ALL).await.err();
     assert!(
         matches!(refusal, Some(tidemark_protocol::replica::Refusal::Failed(error)) if error.state == SqlState::OUT_OF_MEMORY)
     );

@@ -19,7 +19,7 @@ use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, planted}
 use tidemark_runtime::pool::{self, Priority};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Sender, batch_writes};
-use tidemark_store::{Partition, Scan, Selection};
+use tidemark_store::{Partition, RowClass, Scan, Selection};
 use tidemark_timeline::Versions;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior};
@@ -388,7 +388,7 @@ async fn wait_for_scan(
             Progress::Compacted(peek) => match host.wait_for_replica(peek.partition).await {
                 Ok(replica) => {
                     let is_ordered = peek.is_ordered();
-                    let opening = Box::pin(host.open_scan(&replica, timestamp, peek.selection));
+                    let opening = Box::pin(host.open_scan(&replica, timestamp, peek.selection, RowClass::ALL));
                     let scan = match wait_with_reports(opening, &report_progress).await {
                         Err(refusal @ Refusal::Compacted { .. }) => {
                             let error = Box::pin(host.find_stored_error(replica.id, timestamp)).await;
@@ -401,7 +401,8 @@ async fn wait_for_scan(
                 Err(refusal) => Box::pin(start_archived_peek(host, timestamp, peek, refusal)).await?,
             },
             Progress::BeforeUpgrade(peek) => {
-                let opening = host.open_archived_scan(peek.partition, timestamp, &peek.selection, Timestamp::MAX);
+                let opening =
+                    host.open_archived_scan(peek.partition, timestamp, &peek.selection, RowClass::ALL, Timestamp::MAX);
                 match wait_with_reports(Box::pin(opening), &report_progress).await {
                     Err(Refusal::Compacted { .. }) => Progress::Parked(peek),
                     result => start_scan_job(result?, peek),
@@ -423,7 +424,8 @@ async fn start_archived_peek(
     if !matches!(refusal, Refusal::Failed(_)) {
         return Err(refusal);
     }
-    let result = host.open_archived_scan(peek.partition, timestamp, &peek.selection, Timestamp::MAX).await;
+    let result =
+        host.open_archived_scan(peek.partition, timestamp, &peek.selection, RowClass::ALL, Timestamp::MAX).await;
     Ok(start_scan_job(result.map_err(|_| refusal)?, peek))
 }
 

@@ -10,6 +10,8 @@
 //!
 //! A worker admits a few scans of large partitions at a time. Streams that wait for admission are joined by later ones.
 //! A scan [pins](pin_scan) its timestamp before it waits, so that it has no more to undo afterwards.
+//!
+//! A scan of a time on disk keeps the changes that it undoes. If those exceed the memory, several scans each take a class of the rows.
 
 use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
@@ -22,9 +24,9 @@ use tidemark_protocol::replica::Refusal;
 use tidemark_protocol::stream::{StreamGroup, StreamResponse, measure_credit_bytes};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Diff, RowBatch, RowBatchBuilder, SqlError, Timestamp, UpdateBatch};
+use tidemark_repr::{Diff, RowBatch, RowBatchBuilder, SqlError, SqlState, Timestamp, UpdateBatch};
 use tidemark_runtime::pool::{self, Admission, Priority};
-use tidemark_store::{Scan, Selection};
+use tidemark_store::{RowClass, Scan, Selection};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
 
 use super::server::{StreamTask, send_heartbeat};
@@ -100,7 +102,7 @@ impl SnapshotQueue {
         } else {
             let no_rows =
                 Selection::Keys { columns: task.replica.store.get_key_columns().into(), keys: SmallVec::new() };
-            let errors = open_scan(&task, as_of, no_rows).await?.get_errors().to_vec();
+            let errors = open_scan(&task, as_of, no_rows, RowClass::ALL).await?.get_errors().to_vec();
             send_chunk(&task, contents, Ok(SmallVec::new()), as_of, errors).await?;
             task
         };
@@ -119,7 +121,7 @@ impl SnapshotQueue {
         let (reply, result) = oneshot::channel();
         let member = Member { task, contents, reply };
         if let Some(scan) = start_index_scan(&member.task, as_of) {
-            send_scan(vec![member], scan, as_of).await;
+            complete_members(send_scan(vec![member], scan, as_of, true).await, Ok(()));
         } else if let Some(_permit) = self.try_admit_small_scan(&member.task) {
             serve_members(vec![member], as_of, None, None).await;
         } else if member.task.stream.mfp.as_deref().is_some_and(has_builtin) {
@@ -227,47 +229,66 @@ fn pin_scan(task: &StreamTask, as_of: Timestamp) -> Option<Scan> {
 }
 
 /// Starts a scan. While that reads history from disk, empty chunks show the client that the connection is alive.
-async fn open_scan(task: &StreamTask, as_of: Timestamp, selection: Selection) -> Result<Scan, Refusal> {
+async fn open_scan(
+    task: &StreamTask,
+    as_of: Timestamp,
+    selection: Selection,
+    row_class: RowClass,
+) -> Result<Scan, Refusal> {
     let send_empty_chunk = || {
         let batch = UpdateBatch { timestamp: as_of, ..UpdateBatch::default() };
         task.stream.consume_credit(measure_credit_bytes(std::slice::from_ref(&batch)));
         task.stream.sender.send(&StreamResponse::SnapshotChunk { id: task.stream.id, batch }).ok();
     };
-    wait_with_reports(Box::pin(task.host.open_scan(&task.replica, as_of, selection)), &send_empty_chunk).await
+    wait_with_reports(Box::pin(task.host.open_scan(&task.replica, as_of, selection, row_class)), &send_empty_chunk)
+        .await
 }
 
-/// Sends the snapshot chunks of `members`, of which there is at least one, from one scan of all rows.
+/// Sends the snapshot chunks of `members`, of which there is at least one, from scans of all rows.
 async fn serve_members(
-    members: Vec<Member>,
+    mut members: Vec<Member>,
     as_of: Timestamp,
-    pinned_scan: Option<Scan>,
+    mut pinned_scan: Option<Scan>,
     _admission: Option<Admission>,
 ) {
     metrics::counter!("tidemark_snapshot_scans_total").increment(1);
-    let scan = match pinned_scan {
-        Some(scan) => Ok(scan),
-        None => open_scan(&members[0].task, as_of, Selection::All).await,
-    };
-    match scan {
-        Ok(scan) => send_scan(members, scan, as_of).await,
-        Err(refusal) => members.into_iter().for_each(|member| drop(member.reply.send(Err(refusal.clone())))),
+    let (mut row_classes, mut is_first) = (vec![RowClass::ALL], true);
+    while let Some((row_class, first_member)) = row_classes.pop().zip(members.first()) {
+        let scan = match pinned_scan.take() {
+            Some(scan) => Ok(scan),
+            None => open_scan(&first_member.task, as_of, Selection::All, row_class).await,
+        };
+        match (scan, row_class.split_class()) {
+            (Ok(scan), _) => members = send_scan(members, scan, as_of, std::mem::take(&mut is_first)).await,
+            (Err(Refusal::Failed(error)), Some(parts)) if error.state == SqlState::OUT_OF_MEMORY => {
+                row_classes.extend(parts)
+            }
+            (Err(refusal), _) => return complete_members(members, Err(refusal)),
+        }
     }
+    complete_members(members, Ok(()));
 }
 
-/// Sends the rows of `scan` to `members`, of which there is at least one.
-async fn send_scan(members: Vec<Member>, scan: Scan, as_of: Timestamp) {
+fn complete_members(members: impl IntoIterator<Item = Member>, result: Result<(), Refusal>) {
+    members.into_iter().for_each(|member| drop(member.reply.send(result.clone().map(|()| member.task))));
+}
+
+/// Sends the rows of `scan` to `members`, of which there is at least one, and with `includes_errors` the errors of its time.
+/// Returns those members that have received all of it.
+async fn send_scan(members: Vec<Member>, scan: Scan, as_of: Timestamp, includes_errors: bool) -> Vec<Member> {
     // The rows of a few keys fit one slice, which must not wait for large scans.
     let mut priority = if scan.is_sequential() { Priority::Background } else { Priority::Foreground };
     metrics::counter!("tidemark_snapshot_undone_rows_total").increment(scan.count_undo_rows() as u64);
-    let mut errors = scan.get_errors().to_vec();
+    let mut errors = if includes_errors { scan.get_errors().to_vec() } else { Vec::new() };
     let transformation = Transformation::new(members.iter().map(|member| member.task.stream.mfp.as_deref()));
     let mut job = SharedScan { scan, as_of, transformation };
     // A member that has left keeps its index, and its output is discarded.
     let mut members: Vec<_> = members.into_iter().map(Some).collect();
-    while members.iter().any(Option::is_some) {
+    while members.iter().any(Option::is_some) && !job.scan.is_exhausted() {
         if job.scan.check_memory().is_err() {
             // The client tries again, on another replica if there is one.
-            return members.into_iter().flatten().for_each(|member| drop(member.reply.send(Err(Refusal::Unavailable))));
+            complete_members(members.into_iter().flatten(), Err(Refusal::Unavailable));
+            return Vec::new();
         }
         job = pool::run_slice(priority, job, SharedScan::run_step).await;
         priority = Priority::Background;
@@ -279,14 +300,13 @@ async fn send_scan(members: Vec<Member>, scan: Scan, as_of: Timestamp) {
                 () = reply.closed() => continue,
             };
             match result {
-                Ok(()) if !job.scan.is_exhausted() && !reply.is_closed() => {
-                    *member = Some(Member { task, contents, reply })
-                }
-                result => drop(reply.send(result.map(|()| task))),
+                Ok(()) => *member = Some(Member { task, contents, reply }).filter(|member| !member.reply.is_closed()),
+                Err(refusal) => drop(reply.send(Err(refusal))),
             }
         }
         errors.clear();
     }
+    members.into_iter().flatten().collect()
 }
 
 /// Sends `errors` and `outputs` in chunks. An empty one shows that the scan runs.

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 
-use crate::common::{query_integer, query_rows};
+use crate::common::{query_integer, query_rows, wait_until};
 use crate::resource_limits::{assert_peak_within_cap, insert_documents, start_with_ingest_limit, try_statement};
 
 const LIMIT_MIB: u64 = 192;
@@ -37,7 +37,7 @@ async fn reads_that_undo_a_bulk_update_wait_or_fail_within_the_limit() {
     }
     let sql = format!("SELECT sum(length(body)) FROM documents AS OF {timestamp}");
     // Only then do the reads copy the changes.
-    crate::common::wait_until(async || {
+    wait_until(async || {
         let now = query_integer(&client, "SELECT mz_now()").await;
         (now > timestamp + 3000).then_some(()).ok_or("the indexes may still have the old rows".into())
     })
@@ -66,6 +66,34 @@ async fn an_ordered_read_of_deleted_rows_needs_no_pause_with_its_copies() {
     let sql = format!("SELECT id FROM documents ORDER BY dock, id AS OF {timestamp}");
     assert!(query_rows(&client, &sql).await == Vec::from_iter((1..=1500).map(|id| id.to_string())));
     assert_peak_within_cap(&cluster, "ingest-0", 512);
+}
+
+#[tokio::test]
+async fn a_retained_view_is_replayed_from_before_a_rewrite_that_exceeds_the_memory() {
+    let cluster = start_with_ingest_limit(LIMIT_MIB, &["--set=coordinator.default-history=1s"]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text, cost int DEFAULT 0)").await;
+    insert_documents(&client, "documents", 600).await;
+    let view = "CREATE MATERIALIZED VIEW total WITH (RETAIN HISTORY FOR '1h') AS SELECT count(*), sum(id), sum(cost) AS cost FROM documents";
+    query_rows(&client, view).await;
+    assert_eq!(query_rows(&client, "TABLE total").await, ["600|180300|0"]);
+    let worker = cluster.get_node("compute-0");
+    worker.send_signal(libc::SIGSTOP);
+    let mut timestamps = Vec::new();
+    for index in 0..20 {
+        let sql = format!("UPDATE documents SET cost = 1 WHERE id BETWEEN {} AND {}", 30 * index + 1, 30 * index + 30);
+        wait_until(async || try_statement(&client, &sql).await.then_some(()).ok_or(format!("{sql} is refused"))).await;
+        timestamps.push(query_integer(&client, "SELECT mz_now()").await);
+    }
+    // The rebuild then starts after the updates.
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+    worker.send_signal(libc::SIGKILL);
+    query_rows(&client, "SET statement_timeout = '60s'").await;
+    for index in [0, 10] {
+        let rows = query_rows(&client, &format!("TABLE total AS OF {}", timestamps[index])).await;
+        assert_eq!(rows, [format!("600|180300|{}", 30 * (index + 1))]);
+    }
+    assert_peak_within_cap(&cluster, "ingest-0", LIMIT_MIB);
 }
 
 #[tokio::test]
