@@ -384,6 +384,11 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C854: The upgrade from 86331099 stalls a running source whose tables do not fit in memory a second time](bugs/C854-upgrade-snapshot-stalls-source.md)
 - [C865: an ordered read of a retained time gets 53200, also with `LIMIT 5` and no other read](bugs/C865-ordered-read-of-retained-time-is-refused.md)
 - [C867: a test's commit times out after a change of leader (a bug of the test)](bugs/C867-commit-times-out-without-cuts.md)
+- [C900: a small change feed fills the disks of all replicas of its log, again at each replay](bugs/C900-spilled-updates-fill-all-disks.md)
+- [C901: after repeated reversals of a dependency, replays outlast the hold of a resume](bugs/C901-repeated-reversals-outlast-the-resume.md)
+- [C902: a table that is rewritten while a retained view is down stops that view's archive](bugs/C902-rewritten-table-stops-view-archive.md)
+- [C915: after a worker's restart, resumes of replaced views wait until their history has expired](bugs/C915-replays-hold-slots-that-their-input-needs.md)
+- [C922: a position is resumable for only 10 s if a plain view changes twice in quick succession](bugs/C922-resume-lacks-intermediate-input.md)
 - [C952: `ADD PRIMARY KEY` waits for a dead compute worker after its commit](bugs/C952-committed-ddl-waits-for-dead-worker.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
