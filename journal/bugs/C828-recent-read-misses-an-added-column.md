@@ -4,8 +4,12 @@
 
 **How it showed.** The upstream added a column. The next read with `real_time_recency` named that column, and gave 42703.
 
-**Probable cause.** The statement is bound first, because only its plan says which sources to await. A failure to bind therefore precedes the wait. `SELECT *` binds, waits,
-and is bound again.
+**Cause.** The statement is bound first, because only its plan says which sources to await. A failure to bind therefore precedes the wait. It is not rare: an idle source
+learns of the column only at its next check of the catalog.
 
-**Status.** Open, and without a script: the source usually applies the change before the next statement arrives. A fix would await the sources of the relations that
-the failed binding has resolved, and bind once more.
+**Fix.** After 42703, a session with `real_time_recency` and no snapshot awaits each source with a table whose name occurs in the statement's text, and binds once more.
+Awaiting all sources would make a mistyped column wait for the snapshot of an unrelated one.
+
+**Cost.** Such a statement with a mistyped column fails only after that wait.
+
+**Test.** `recency_covers_the_name_of_an_added_column` in `crates/tidemark/tests/sources/read_waits.rs`. It fails on f5b7a5d5.

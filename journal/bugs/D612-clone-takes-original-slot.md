@@ -12,7 +12,7 @@ the pending drops, before any other change of its term. For data of an earlier r
 `tidemark status` and the alert `SourceStopped` show stopped sources.
 
 **Cost.** A deployment that moves all coordinators at once cannot be told from a clone, and needs `RESUME`. A clone with the same addresses in another
-network is not detected, nor a copy of a `tidemark up` directory that this release has never run.
+network is not detected. D930 covers a `tidemark up` directory that this release has never run.
 
 **Test.** `a_clone_of_all_directories_leaves_the_slot_of_the_original` in `crates/tidemark/tests/sources/ownership.rs`. It fails on 86331099.
 

@@ -21,7 +21,7 @@ WITH RECURSIVE publication AS (
     UNION ALL
     SELECT domain_oid, typbasetype, typtypmod, depth + 1 FROM domains JOIN pg_type ON oid = base_oid WHERE typtype = 'd'
 ), keys AS (
-    SELECT DISTINCT ON (indrelid) indrelid, indexrelid, ARRAY(
+    SELECT DISTINCT ON (indrelid) indrelid, indexrelid, CASE WHEN indisreplident THEN indexrelid || ':' || xmin END AS identity_version, ARRAY(
         SELECT attname FROM unnest(indkey) WITH ORDINALITY AS part (number, position)
         JOIN pg_attribute ON attrelid = indrelid AND attnum = number
         WHERE position <= indnkeyatts ORDER BY position
@@ -33,14 +33,25 @@ WITH RECURSIVE publication AS (
     SELECT root,
         json_object_agg(oid, relfilenode::int8) FILTER (WHERE relkind = 'r') AS files,
         count(DISTINCT (relreplident, names)) FILTER (WHERE relkind = 'r' OR oid = root) > 1 AS has_mixed_identities,
+        md5(string_agg(identity_version, ',' ORDER BY oid) FILTER (WHERE oid <> root)) AS identity_version,
         min(relname::text) FILTER (WHERE relkind = 'f' OR (relkind = 'r' AND relpersistence <> 'p')) AS unlogged_member
     FROM tree JOIN pg_class ON oid = member LEFT JOIN keys ON indrelid = member
     GROUP BY root
 ), attachments AS (
-    -- A partition that is detached and attached again has a new row.
-    SELECT root, md5(string_agg(member || ':' || pg_inherits.xmin, ',' ORDER BY member)) AS version
-    FROM (TABLE tree UNION TABLE ancestry) AS relatives
-    JOIN pg_inherits ON inhrelid = member JOIN pg_class ON oid = member AND relispartition
+    SELECT root, md5(string_agg(member || ':' || version, ',' ORDER BY member, version)) AS version
+    FROM (
+        -- A partition that is detached and attached again has a new row.
+        SELECT root, member, pg_inherits.xmin::text
+        FROM (TABLE tree UNION TABLE ancestry) AS relatives
+        JOIN pg_inherits ON inhrelid = member JOIN pg_class ON oid = member AND relispartition
+        UNION ALL
+        -- The row filter of a temporary parent hides changes. Attaching a table gives all its columns new rows.
+        SELECT root, member, (
+            SELECT min(xmin::text::int8) FROM pg_attribute WHERE attrelid = member AND attnum > 0 AND NOT attisdropped
+        )::text
+        FROM ancestry JOIN pg_class ON oid = member AND NOT relispartition, publication
+        WHERE pubviaroot AND NOT puballtables
+    ) AS versions (root, member, version)
     GROUP BY root
 ), memberships AS (
     SELECT root, array_agg(entry ORDER BY entry) AS entries
@@ -105,6 +116,7 @@ SELECT json_build_object(
             'row_filter', rowfilter,
             'memberships', publication.xmin::text::int8 || entries,
             'attachment_version', attachments.version,
+            'identity_version', storage.identity_version,
             'unlogged_member', unlogged_member,
             'encoding', current_setting('server_encoding'),
             'files', coalesce(files, '{}'),

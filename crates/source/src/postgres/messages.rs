@@ -84,8 +84,15 @@ pub struct RelationColumn {
 /// The layout of the following rows of a table.
 pub struct Relation {
     pub oid: u32,
-    pub has_full_identity: bool,
+    /// The `relreplident` of the table.
+    pub identity_kind: u8,
     pub columns: Vec<RelationColumn>,
+}
+
+impl Relation {
+    pub fn has_full_identity(&self) -> bool {
+        self.identity_kind == b'f'
+    }
 }
 
 pub enum StreamMessage<'a> {
@@ -148,7 +155,7 @@ fn read_position_and_time(input: &mut &[u8]) -> Option<(Lsn, i64)> {
 fn read_relation(input: &mut &[u8]) -> Option<Relation> {
     let oid = input.try_get_u32().ok()?;
     let (_schema, _name) = (read_string(input)?, read_string(input)?);
-    let has_full_identity = input.try_get_u8().ok()? == b'f';
+    let identity_kind = input.try_get_u8().ok()?;
     let columns = (0..input.try_get_u16().ok()?).map(|_| {
         Some(RelationColumn {
             is_identity: input.try_get_u8().ok()? & 1 == 1,
@@ -157,7 +164,7 @@ fn read_relation(input: &mut &[u8]) -> Option<Relation> {
             type_modifier: input.try_get_i32().ok()?,
         })
     });
-    Some(Relation { oid, has_full_identity, columns: columns.collect::<Option<_>>()? })
+    Some(Relation { oid, identity_kind, columns: columns.collect::<Option<_>>()? })
 }
 
 fn read_change<'a>(input: &mut &'a [u8], is_insert: bool) -> Option<StreamMessage<'a>> {

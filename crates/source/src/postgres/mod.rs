@@ -19,6 +19,7 @@ mod stream;
 mod tables;
 mod tls;
 mod visibility;
+mod watched_relations;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -31,7 +32,7 @@ use tidemark_repr::{CollectionId, SqlResult, SqlState};
 
 use self::client::Client;
 use self::messages::{Lsn, Transaction};
-use self::replay::Replay;
+use self::replay::{DIVERGENCE_STATE, Replay, was_running_at};
 use self::schema::Publication;
 use self::slots::{REFRESH_REMEDY, SystemIdentity, acquire_slot, check_slot, drop_earlier_slots, format_slot_name};
 use self::snapshot::Snapshot;
@@ -100,8 +101,8 @@ pub async fn produce_batches(
     } else if tables.state.slot.is_empty() {
         return Err(SourceError::new_fatal("the source has no offset from which to take over a slot", REFRESH_REMEDY));
     }
-    let mut connector =
-        Connector { epoch, credentials, publication, checkpoint: Checkpoint { tables, offset, last_transaction } };
+    let checkpoint = Checkpoint { tables, offset, upstream_time_us: epoch.progress.upstream_time_us, last_transaction };
+    let mut connector = Connector { epoch, credentials, publication, checkpoint };
     let mut stale_tables = epoch.source.needs_snapshot().then(BTreeSet::new);
     loop {
         let snapshot = match stale_tables {
@@ -115,7 +116,7 @@ pub async fn produce_batches(
 impl<'a> Connector<'a> {
     /// Reads the tables `ids` and all others that are stale. Without a stored slot, the new one becomes that of the source.
     async fn take_snapshot(&mut self, mut ids: BTreeSet<CollectionId>) -> SourceResult<PendingSnapshot<'a>> {
-        let (Epoch { source, progress, .. }, Checkpoint { tables, offset, last_transaction }) =
+        let (Epoch { source, progress, .. }, Checkpoint { tables, offset, last_transaction, .. }) =
             (self.epoch, &mut self.checkpoint);
         let mut exporter = Client::connect_for_replication(self.credentials).await?;
         let (slot, has_slot) = (format_slot_name(source.token, progress.epoch), !tables.state.slot.is_empty());
@@ -136,14 +137,17 @@ impl<'a> Connector<'a> {
         tracing::info!(source = source.name, table_count = ids.len(), %position, "reading a snapshot of the upstream");
         metrics::counter!("tidemark_source_table_snapshots_total", "source" => source.name.clone())
             .increment(ids.len() as u64);
-        let changes = snapshot.read_tables(self.credentials, &definitions).await?;
+        let (changes, watched_relations) = snapshot.read_tables(self.credentials, &definitions).await?;
+        for ((item, _), relations) in definitions.iter().zip(watched_relations) {
+            tables.set_watched_relations(item, relations);
+        }
         let rows = TableSnapshots { tables: definitions.into_iter().map(|(item, _)| item).collect(), changes };
         Ok(PendingSnapshot { tables, rows, position, ids })
     }
 
     /// Queues batches from the checkpoint on, until the returned tables need a snapshot.
     async fn follow_stream(&mut self, snapshot: Option<PendingSnapshot<'a>>) -> SourceResult<BTreeSet<CollectionId>> {
-        let Checkpoint { tables: Tables { state, .. }, offset, last_transaction } = &self.checkpoint;
+        let Checkpoint { tables: Tables { state, .. }, offset, last_transaction, .. } = &self.checkpoint;
         let mut replication = Client::connect_for_replication(self.credentials).await?;
         state.identity.check_history(&mut replication, *offset).await?;
         let mut client = Client::connect(self.credentials).await?;
@@ -165,6 +169,13 @@ impl<'a> Connector<'a> {
             Err(error) = send_feedback(&mut replication.sender, queue, &is_verified) => Err(error.into()),
             result = reader.read_stream(&mut replication.receiver) => result,
         };
+        if let Err(SourceError::Fatal(error)) = &result
+            && error.state == DIVERGENCE_STATE
+            && was_running_at(self.credentials, self.checkpoint.upstream_time_us).await?
+        {
+            self.checkpoint.last_transaction = None;
+            return Ok(self.epoch.source.tables.iter().map(|table| table.id).collect());
+        }
         result.map_err(|error| match error {
             // The publication did not exist at this position, so every attempt would fail here.
             SourceError::Transient(error) if error.state == SqlState::UNDEFINED_OBJECT => {

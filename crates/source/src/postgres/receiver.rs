@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use fallible_iterator::FallibleIterator;
 use postgres_protocol::message::backend::{DataRowBody, Header, Message};
 use tidemark_repr::memory::{MemoryPart, MemoryReservation};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
@@ -31,18 +32,32 @@ pub struct Receiver {
     /// What has not arrived yet of a message that is discarded.
     discarded_bytes: usize,
     process_id: i32,
+    column_origins: Vec<(u32, i16)>,
     has_timed_out: bool,
 }
 
 impl Receiver {
     pub(super) fn new(stream: ReadHalf<Box<dyn Transport>>) -> Self {
         let (buffer, reservation) = (BytesMut::new(), MemoryReservation::default());
-        Self { stream, buffer, reservation, discarded_bytes: 0, process_id: 0, has_timed_out: false }
+        Self {
+            stream,
+            buffer,
+            reservation,
+            discarded_bytes: 0,
+            process_id: 0,
+            column_origins: Vec::new(),
+            has_timed_out: false,
+        }
     }
 
     /// Returns the identifier of the upstream's process.
     pub fn get_process_id(&self) -> i32 {
         self.process_id
+    }
+
+    /// Returns the object identifier of the table and the attribute number of each column of the last result.
+    pub fn get_column_origins(&self) -> &[(u32, i16)] {
+        &self.column_origins
     }
 
     /// Returns whether the last receive has failed by its timeout. It can then be repeated.
@@ -153,6 +168,10 @@ impl Receiver {
             match message.expect("the message is complete") {
                 Message::ErrorResponse(body) => return Err(convert_error(&body)),
                 Message::BackendKeyData(body) => self.process_id = body.process_id(),
+                Message::RowDescription(body) => {
+                    let origins = body.fields().map(|field| Ok((field.table_oid(), field.column_id())));
+                    self.column_origins = origins.collect().map_err(build_connection_error)?;
+                }
                 Message::NoticeResponse(_) | Message::ParameterStatus(_) => {}
                 message => return Ok(Some(message)),
             }

@@ -69,7 +69,7 @@ impl RowConverter {
             .collect();
         let converter =
             Self { is_ambiguous: description.find_key_ambiguity_test(), name_columns, ..Self::new(item, &names)? };
-        let sends_keys = !relation.has_full_identity && relation.columns.iter().any(|column| column.is_identity);
+        let sends_keys = !relation.has_full_identity() && relation.columns.iter().any(|column| column.is_identity);
         for (index, value_index) in converter.value_indexes.iter().enumerate() {
             let Some(column) = value_index.map(|value_index| &relation.columns[value_index]) else { continue };
             let sent_type = (column.type_oid, column.type_modifier);
@@ -121,7 +121,7 @@ impl RowConverter {
         })
     }
 
-    /// Adds the names of objects among the `values` of a new row to `names`. Returns false if those are too many.
+    /// Adds the names of objects among the `values` of a new row to `names`. Returns false if the table needs a snapshot instead.
     pub fn record_object_names(&self, values: &[Value<'_>], names: &mut ObjectNames) -> bool {
         names.record_row(self.item.id, &self.name_columns, values)
     }
@@ -194,6 +194,11 @@ impl RowConverter {
             self.item.get_key_columns().iter().all(|index| get_value(old, *index) == get_value(new, *index))
         };
         let old_key = old_values.filter(|old| !new_values.is_some_and(|new| has_key_of(old, new)));
+        // The upstream has logged another replica identity than it has announced.
+        let is_null = |values, index: &usize| get_value(values, *index) == Some(Value::Null);
+        if old_values.is_some_and(|values| self.item.get_key_columns().iter().any(|index| is_null(values, index))) {
+            return Ok(false);
+        }
         if let Some((is_ambiguous, values)) =
             self.is_ambiguous.zip(new_values).filter(|_| is_insert || old_key.is_some())
         {

@@ -40,9 +40,13 @@ pub struct TableDescription {
     pub row_filter: Option<String>,
     /// Identifies the versions of the catalog rows through which the table is published.
     memberships: Vec<u32>,
-    /// Identifies the versions of the catalog rows that attach its partitions, and that attach it to its ancestors.
+    /// Identifies the versions of the catalog rows that attach its partitions, and that attach it to its ancestors. It also
+    /// changes if the table or an ancestor has been a partition of another table, whose row filter may have applied.
     #[serde(default)]
     attachment_version: Option<String>,
+    /// Identifies the versions of the indexes that its partitions use as their replica identity.
+    #[serde(default)]
+    identity_version: Option<String>,
     /// The name of the table itself or of a partition, if that is unlogged or foreign.
     #[serde(default)]
     unlogged_member: Option<String>,
@@ -64,7 +68,7 @@ pub struct TableDescription {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ColumnDescription {
-    number: usize,
+    pub number: usize,
     pub name: String,
     pub declared_type: UpstreamType,
     /// It differs from `declared_type` for a domain.
@@ -237,6 +241,7 @@ impl TableDescription {
                 &later.attachment_version,
                 later.key_index,
             )
+            && self.identity_version == later.identity_version
             && (self.files == later.files || is_only_truncated)
             && self.columns.iter().zip(kept_columns).all(is_same_column)
             && (added_columns.is_empty() || are_added_values_known)

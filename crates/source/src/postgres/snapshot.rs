@@ -14,6 +14,7 @@ use super::client::{Client, build_connection_error};
 use super::messages::{Lsn, Value};
 use super::rows::RowConverter;
 use super::schema::TableDescription;
+use super::watched_relations::WatchedRelations;
 use crate::changes::Changes;
 use crate::error::{SourceError, SourceResult, VALUE_REMEDY};
 
@@ -33,11 +34,32 @@ pub struct Snapshot {
 
 /// A query for a part of a table.
 struct Range {
-    sql: String,
+    /// It ends with a condition.
+    select: Arc<str>,
+    /// The first page.
+    start: usize,
     converter: RowConverter,
+    table: Arc<TableDescription>,
 }
 
-fn format_table(table: &TableDescription) -> String {
+/// Returns a query for the published columns of `table`, to which clauses can be appended.
+fn format_select(table: &TableDescription) -> String {
+    let columns = Vec::from_iter(table.columns.iter().map(|column| escape_identifier(&column.name))).join(", ");
+    format!("SELECT {columns} FROM {}", format_table(table))
+}
+
+/// Fails unless the last result of `client` has the published columns of `table`. The upstream resolves names in its current catalog,
+/// and no lock prevents the rename of a schema.
+fn check_column_origins(client: &Client, table: &TableDescription) -> SqlResult<()> {
+    let actual = client.receiver.get_column_origins().iter().map(|(oid, number)| (*oid, *number as usize));
+    if actual.eq(table.columns.iter().map(|column| (table.oid, column.number))) {
+        return Ok(());
+    }
+    let message = format!("the upstream table {} or one of its columns was renamed during its snapshot", table.name);
+    Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message))
+}
+
+pub fn format_table(table: &TableDescription) -> String {
     let QualifiedName { schema, item } = &table.name;
     // The children of an ordinary table are published as tables of their own.
     format!(
@@ -74,16 +96,18 @@ impl Snapshot {
     }
 
     /// Returns the changes that replace the rows of each item with those of its upstream table, as described in this snapshot.
+    /// Also returns the relations that each must watch.
     pub async fn read_tables(
         mut self,
         credentials: &Credentials,
         tables: &[(Arc<Item>, TableDescription)],
-    ) -> SourceResult<Changes> {
-        let (mut changes, mut ranges) = (Changes::default(), Vec::new());
+    ) -> SourceResult<(Changes, Vec<Option<WatchedRelations>>)> {
+        let (mut changes, mut ranges, mut watched_relations) = (Changes::default(), Vec::new(), Vec::new());
         for (item, table) in tables {
             changes.clear_table(item)?;
             let page_count = self.lock_table(table).await?;
             self.check_unique_keys(credentials, item, table).await?;
+            watched_relations.push(WatchedRelations::fetch_relations(&mut self.client, credentials, table).await?);
             ranges.extend(split_table(item, table, page_count)?);
         }
         let connection_count = MAX_CONNECTION_COUNT.min(ranges.len());
@@ -95,7 +119,7 @@ impl Snapshot {
         for rows in try_join_all(workers).await? {
             changes.append_changes(rows)?;
         }
-        Ok(changes)
+        Ok((changes, watched_relations))
     }
 
     /// Fails if two keys of `table` have one text in UTF-8, because `item` could then store only one of their rows.
@@ -124,10 +148,11 @@ impl Snapshot {
     /// Keeps DDL away from `table`, and returns the page count of its largest file. Rewrites and changes of partitions ignore
     /// snapshots, so this fails if one has happened since the slot was created.
     async fn lock_table(&mut self, table: &TableDescription) -> SqlResult<usize> {
-        let (name, oid) = (format_table(table), table.oid);
+        self.client.query_rows(&format!("{} LIMIT 0", format_select(table))).await?;
+        check_column_origins(&self.client, table)?;
+        let oid = table.oid;
         let sql = format!(
-            "SELECT FROM {name} LIMIT 0;
-             SELECT relid::oid, pg_relation_filenode(relid), pg_relation_size(relid) / current_setting('block_size')::int
+            "SELECT relid::oid, pg_relation_filenode(relid), pg_relation_size(relid) / current_setting('block_size')::int
              FROM (SELECT relid FROM pg_partition_tree({oid}) UNION SELECT {oid}::regclass) AS members
              WHERE pg_relation_filenode(relid) IS NOT NULL ORDER BY 1"
         );
@@ -143,15 +168,17 @@ impl Snapshot {
 
 fn split_table(item: &Arc<Item>, table: &TableDescription, page_count: usize) -> SqlResult<Vec<Range>> {
     let names = Vec::from_iter(table.columns.iter().map(|column| column.name.as_str()));
-    let columns = Vec::from_iter(names.iter().copied().map(escape_identifier)).join(", ");
-    let (name, filter) = (format_table(table), table.row_filter.as_deref().unwrap_or("true"));
+    let mut select = format!("{} WHERE ({})", format_select(table), table.row_filter.as_deref().unwrap_or("true"));
+    // No lock of a reader keeps further partitions away.
+    if table.is_partitioned {
+        let oids = Vec::from_iter(table.files.keys().map(u32::to_string)).join(",");
+        select += &format!(" AND tableoid = ANY ('{{{oids}}}')");
+    }
+    let (select, table) = (Arc::<str>::from(select), Arc::new(table.clone()));
     let build_range = |start: usize| {
-        let end = start + PAGES_PER_RANGE;
-        let sql =
-            format!("SELECT {columns} FROM {name} WHERE ({filter}) AND ctid >= '({start},0)' AND ctid < '({end},0)'");
         let converter =
             RowConverter::new(item, &names).ok_or_else(|| SqlError::internal("a table lacks a published column"))?;
-        Ok(Range { sql, converter })
+        Ok(Range { select: select.clone(), start, converter, table: table.clone() })
     };
     (0..page_count).step_by(PAGES_PER_RANGE).map(build_range).collect()
 }
@@ -171,12 +198,17 @@ async fn read_ranges(
 ) -> SourceResult<Changes> {
     let (mut client, mut changes) = (import_snapshot(&credentials, &import_sql).await?, Changes::default());
     loop {
-        let Some(Range { sql, mut converter }) = ranges.lock().pop() else { return Ok(changes) };
-        client.send_query(&sql).await?;
-        while let Some(row) = client.receive_slow_row(&credentials).await? {
+        let Some(Range { select, start, mut converter, table }) = ranges.lock().pop() else { return Ok(changes) };
+        let end = start + PAGES_PER_RANGE;
+        client.send_query(&format!("{select} AND ctid >= '({start},0)' AND ctid < '({end},0)'")).await?;
+        let mut next_row = client.receive_slow_row(&credentials).await?;
+        check_column_origins(&client, &table)?;
+        while let Some(row) = next_row {
             let values =
                 row.ranges().map(|range| Ok(range.map_or(Value::Null, |range| Value::Text(&row.buffer()[range]))));
             converter.insert_row(&values.collect::<Vec<_>>().map_err(build_connection_error)?, &mut changes)?;
+            drop(row);
+            next_row = client.receive_slow_row(&credentials).await?;
         }
     }
 }

@@ -58,6 +58,8 @@ pub async fn send_feedback(sender: &mut Sender, queue: &BatchQueue, is_verified:
 pub struct Checkpoint<'a> {
     pub tables: Tables<'a>,
     pub offset: Lsn,
+    /// The upstream's clock at `offset`.
+    pub upstream_time_us: Option<i64>,
     /// The last transaction before `offset`. An earlier release has not stored it.
     pub last_transaction: Option<Transaction>,
 }
@@ -140,7 +142,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
                 receiver.receive_copy_data(move |oid| reader.is_replaying() || !reader.is_followed(oid)).await?;
             let step = self.handle_message(parse_message(&bytes)?, receiver.has_buffered_message()).await?;
             if let ControlFlow::Break(mut stale_tables) = step {
-                stale_tables.extend(self.snapshot.into_iter().flat_map(|(_, ids)| ids));
+                stale_tables.extend(self.snapshot_rows.iter().flat_map(|rows| &rows.tables).map(|item| item.id));
                 return Ok(stale_tables);
             }
         }
@@ -228,12 +230,17 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         self.relations.insert(relation.oid, relation);
     }
 
-    /// Requests snapshots if a change of `root` comes from a partition that was attached only between two checks of the catalog.
+    /// Requests snapshots if a change of `root` comes from a partition that was attached, or had another replica identity, only
+    /// between two checks of the catalog.
     fn check_partition(&mut self, root: u32) -> Step {
         let Some(leaf) = self.described_oid.take().filter(|leaf| *leaf != root) else {
             return ControlFlow::Continue(());
         };
         let mut stale_tables = self.tables.list_tables_contradicted_by(root, leaf);
+        let get_identity_kind = |oid| self.relations.get(&oid).map(|relation| relation.identity_kind);
+        if get_identity_kind(root) != get_identity_kind(leaf) {
+            stale_tables.extend(self.tables.find_table(root).map(|(item, _)| item.id));
+        }
         stale_tables.retain(|id| !self.is_in_snapshot(*id));
         if stale_tables.is_empty() { ControlFlow::Continue(()) } else { ControlFlow::Break(stale_tables) }
     }
@@ -291,6 +298,15 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         if let Some(table) = self.object_names.find_stale_table(self.client).await? {
             return Ok(ControlFlow::Break([table].into()));
         }
+        let mut has_skipped_table = false;
+        for (table, relations) in self.tables.list_watched_relations() {
+            // A snapshot is right at its own position, and would never be queued if each one named another short-lived relation.
+            if self.snapshot_rows.iter().flat_map(|rows| &rows.tables).any(|item| item.id == table) {
+                has_skipped_table = true;
+            } else if !relations.are_unchanged(self.client).await? {
+                return Ok(ControlFlow::Break([table].into()));
+            }
+        }
         let operation_count = self.tables.count_pending_operations();
         self.tables.adopt_definitions(&publication, |_| true)?;
         if self.tables.count_pending_operations() > operation_count {
@@ -299,12 +315,14 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         self.checked = Some(visibility);
         let pause =
             (started_at.elapsed() * SCHEMA_CHECK_PAUSE_FACTOR).clamp(BACKGROUND_INTERVAL, 10 * BACKGROUND_INTERVAL);
-        self.next_schema_check_at = Instant::now() + pause;
+        self.next_schema_check_at = Instant::now() + if has_skipped_table { Duration::ZERO } else { pause };
         Ok(ControlFlow::Continue(()))
     }
 
     /// Handles a `position` between two transactions, and queues the changes so far if that `is_due`.
     async fn reach_position(&mut self, position: Lsn, upstream_time_us: i64, is_due: bool) -> SourceResult<Step> {
+        let position =
+            self.snapshot.as_ref().map_or(position, |(snapshot_position, _)| position.min(*snapshot_position));
         if !(self.end_snapshot_if_reached(position) || is_due)
             || self.snapshot.is_some()
             || position < self.adopted_position
@@ -331,6 +349,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             self.checkpoint.tables = self.tables.clone();
         }
         (self.checkpoint.offset, self.checkpoint.last_transaction) = (position, self.last_transaction);
+        self.checkpoint.upstream_time_us = Some(upstream_time_us);
         self.queue.push_batch(batch).await?;
         self.next_heartbeat_at = Instant::now() + BACKGROUND_INTERVAL;
         Ok(ControlFlow::Continue(()))

@@ -9,6 +9,7 @@ use tidemark_repr::{CollectionId, SqlError, SqlResult};
 
 use super::schema::{Publication, TableDescription};
 use super::slots::SystemIdentity;
+use super::watched_relations::WatchedRelations;
 use crate::batch::Batch;
 use crate::error::SourceResult;
 
@@ -20,6 +21,9 @@ pub struct StoredState {
     pub slot: String,
     /// The tables that have a snapshot, by [ordinal](Item::get_ordinal), which a restore keeps.
     tables: BTreeMap<u32, TableDescription>,
+    /// By ordinal.
+    #[serde(default)]
+    watched_relations: BTreeMap<u32, WatchedRelations>,
 }
 
 impl StoredState {
@@ -111,6 +115,21 @@ impl<'a> Tables<'a> {
             adopted.push((self.catalog.require_item(table.id)?.clone(), current.clone()));
         }
         Ok(adopted)
+    }
+
+    /// Records what the new snapshot of `item` may name.
+    pub fn set_watched_relations(&mut self, item: &Item, relations: Option<WatchedRelations>) {
+        let (watched, ordinal) = (&mut self.state.watched_relations, item.get_ordinal());
+        let previous = watched.remove(&ordinal);
+        watched.extend(relations.clone().map(|relations| (ordinal, relations)));
+        if previous != relations {
+            self.mark_changed();
+        }
+    }
+
+    pub fn list_watched_relations(&self) -> Vec<(CollectionId, &WatchedRelations)> {
+        let items = self.source.tables.iter().filter_map(|table| self.catalog.get_item(table.id));
+        items.filter_map(|item| Some((item.id, self.state.watched_relations.get(&item.get_ordinal())?))).collect()
     }
 
     /// Makes the next batch store the state.

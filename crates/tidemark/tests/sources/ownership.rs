@@ -168,3 +168,25 @@ async fn a_slot_is_dropped_on_the_server_that_its_connection_has_left() {
     wait_until_rows(&fixture.upstream.connect().await, LIST_SLOTS, &[]).await;
     assert_eq!(successor.query_rows(LIST_SLOTS).await.len(), 1);
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_transaction_that_overlaps_a_change_of_the_publication_does_not_stop_the_next_stream() {
+    let scripts = [DOCKS, "CREATE TABLE scans (id int PRIMARY KEY)", "CREATE PUBLICATION feed FOR TABLE docks"];
+    let fixture = Fixture::start(&scripts).await;
+    let (writer, session) = (fixture.upstream.connect().await, fixture.upstream.connect().await);
+    query_rows(&writer, "BEGIN; INSERT INTO scans VALUES (1)").await;
+    query_rows(&session, "ALTER PUBLICATION feed ADD TABLE scans; COMMIT; INSERT INTO scans VALUES (2)").await;
+    advance_slot(&fixture).await;
+    let slot = query_rows(&session, LIST_SLOTS).await.remove(0);
+    query_rows(&session, &format!("SELECT pg_copy_logical_replication_slot('{slot}', 'earlier')")).await;
+    let writer_id = query_rows(&writer, "SELECT pg_current_xact_id(); COMMIT").await.remove(0);
+    let progress = fixture.cluster.connect(0).await;
+    wait_until_rows(&progress, "SELECT split_part(last_transaction, ' ', 2) FROM tms_progress", &[&writer_id]).await;
+    // This is the state of the slot if the connection ends before the next feedback.
+    let revert_slot = format!(
+        "SELECT pg_drop_replication_slot('{slot}'); SELECT pg_copy_logical_replication_slot('earlier', '{slot}')"
+    );
+    fixture.commit_during_outage(&[&revert_slot]).await;
+    fixture.check_change("DELETE FROM docks WHERE id = 1", "TABLE docks").await;
+}

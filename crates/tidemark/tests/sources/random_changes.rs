@@ -1,4 +1,4 @@
-//! Random upstream DDL and writes while the source is current, behind or down. `SOURCE_TEST_SEED` selects another sequence.
+//! Random upstream DDL and writes while the source is current, behind or down, or while nodes are killed. `SOURCE_TEST_SEED` selects another sequence.
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -44,12 +44,20 @@ const SCRIPTS: [&str; 20] = [
     "ANALYZE $table; $write",
     "SET synchronous_commit = off; $write; RESET synchronous_commit",
 ];
+/// Further scripts for the test with kills.
+const PARTITION_SCRIPTS: [&str; 3] = [
+    "ALTER TABLE low REPLICA IDENTITY FULL; UPDATE parted SET x = $n; ALTER TABLE low REPLICA IDENTITY DEFAULT",
+    "UPDATE low SET y = id; ALTER TABLE low ALTER y SET NOT NULL; CREATE UNIQUE INDEX low_key ON low (y); ALTER TABLE low REPLICA IDENTITY USING INDEX low_key; UPDATE parted SET id = id + 2000 WHERE id = (SELECT max(id) FROM parted); ALTER TABLE low REPLICA IDENTITY DEFAULT; DROP INDEX low_key; ALTER TABLE low ALTER y DROP NOT NULL",
+    "INSERT INTO keyless SELECT * FROM keyless LIMIT 9; ALTER TABLE keyless ALTER y TYPE int USING y + id % 2; $write",
+];
+const KILLED_NODES: [&str; 6] =
+    ["frontend-0", "ingest-0", "frontend-0 ingest-1", "ingest-0 ingest-1 ingest-2", "frontend-0", "ingest-2"];
 const EXCHANGE: &str =
     "ALTER TABLE $table RENAME x TO z; ALTER TABLE $table RENAME y TO x; ALTER TABLE $table RENAME z TO y";
 
-/// Returns the transactions of a random script. `number` must be new.
-fn generate_transactions(random: &mut StdRng, number: usize) -> Vec<String> {
-    let mut script = format!("{}; {}", WRITES[0], SCRIPTS.choose(random).unwrap()).replace("$exchange", EXCHANGE);
+/// Returns the transactions of a random one of `scripts`. `number` must be new.
+fn generate_transactions(random: &mut StdRng, scripts: &[&str], number: usize) -> Vec<String> {
+    let mut script = format!("{}; {}", WRITES[0], scripts.choose(random).unwrap()).replace("$exchange", EXCHANGE);
     while script.contains("$write") {
         script = script.replacen("$write", WRITES.choose(random).unwrap(), 1);
     }
@@ -65,15 +73,19 @@ async fn read_table(client: &Client, table: &str) -> Option<Vec<String>> {
     }
 }
 
+fn read_seed() -> u64 {
+    std::env::var("SOURCE_TEST_SEED").map_or(1, |text| text.parse().unwrap())
+}
+
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
 async fn the_tables_equal_the_upstream_after_random_changes() {
-    let seed = std::env::var("SOURCE_TEST_SEED").map_or(1, |text| text.parse().unwrap());
+    let seed = read_seed();
     let (mut random, fixture, mut history) = (StdRng::seed_from_u64(seed), Fixture::start(&[SETUP]).await, Vec::new());
     let (session, frontend) = (fixture.upstream.connect().await, fixture.cluster.get_node("frontend-0"));
     for round in 0..ROUND_COUNT {
         let transactions =
-            Vec::from_iter((1..=3).flat_map(|index| generate_transactions(&mut random, 3 * round + index)));
+            Vec::from_iter((1..=3).flat_map(|index| generate_transactions(&mut random, &SCRIPTS, 3 * round + index)));
         let commit_all = async {
             for transaction in &transactions {
                 query_rows(&session, transaction).await;
@@ -101,5 +113,56 @@ async fn the_tables_equal_the_upstream_after_random_changes() {
                 "{table} with seed {seed} after {history:#?}"
             );
         }
+    }
+}
+
+/// Returns the rows of all tables at one timestamp, or `None` if the source has stopped.
+async fn read_all_tables(client: &Client) -> Result<Option<Vec<String>>, String> {
+    let selects = TABLES.map(|table| format!("SELECT '{table}', to_jsonb({table})::text FROM {table}"));
+    match client.simple_query(&format!("{} ORDER BY 1, 2", selects.join(" UNION ALL "))).await {
+        Err(error) if error.code().is_some_and(|state| state.code() == "55000") => Ok(None),
+        result => result.map(|messages| Some(format_rows(&messages))).map_err(|error| format!("{error:?}")),
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn the_tables_equal_the_upstream_after_random_changes_and_kills() {
+    let (seed, scripts) = (read_seed(), [&SCRIPTS[..], &PARTITION_SCRIPTS, &PARTITION_SCRIPTS].concat());
+    let cluster = TestCluster::start(&["--coordinators=1", "--frontends=1", "--clusters=1", "--workers-per-cluster=1"]);
+    let mut fixture = Fixture::connect_systems(cluster, Upstream::start(""), &[SETUP]).await;
+    fixture.create_source().await;
+    let (mut random, session, mut history) =
+        (StdRng::seed_from_u64(seed), fixture.upstream.connect().await, Vec::new());
+    for (round, names) in KILLED_NODES.into_iter().enumerate() {
+        let nodes = Vec::from_iter(names.split(' ').map(|name| fixture.cluster.get_node(name)));
+        let transactions =
+            Vec::from_iter((1..=4).flat_map(|index| generate_transactions(&mut random, &scripts, 4 * round + index)));
+        let (kill_index, delay_ms) = (random.random_range(0..transactions.len()), random.random_range(0..200));
+        for (index, transaction) in transactions.iter().enumerate() {
+            query_rows(&session, transaction).await;
+            if index == kill_index {
+                // The delay only varies whether a check, a snapshot or a commit is interrupted.
+                tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
+                nodes.iter().for_each(|node| node.send_signal(libc::SIGKILL));
+            }
+        }
+        history.extend(transactions);
+        fixture.client = wait_until(async || {
+            if let Some(node) = nodes.iter().find(|node| fixture.cluster.get_node(&node.name).pid == node.pid) {
+                return Err(format!("{} has not restarted", node.name));
+            }
+            let connection = tokio_postgres::connect(&fixture.cluster.get_url(0), tokio_postgres::NoTls).await;
+            connection.map(drop).map_err(|error| error.to_string())?;
+            Ok(connect_with_recency(&fixture.cluster).await)
+        })
+        .await;
+        let mut actual = wait_until(async || read_all_tables(&fixture.client).await).await;
+        if actual.is_none() {
+            fixture.wait_for_error("stopped", &["ALTER SOURCE ... RESUME"]).await;
+            query_rows(&fixture.client, "ALTER SOURCE tms RESUME").await;
+            actual = wait_until(async || read_all_tables(&fixture.client).await).await;
+        }
+        assert_eq!(Ok(actual), read_all_tables(&session).await, "with seed {seed} after {history:#?}");
     }
 }

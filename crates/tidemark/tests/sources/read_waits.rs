@@ -45,6 +45,19 @@ async fn nothing_reads_a_table_before_its_first_snapshot() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
+async fn recency_covers_the_name_of_an_added_column() {
+    let fixture = Fixture::start(&[DOCKS, PUBLISH_ALL]).await;
+    for index in 0..3 {
+        let change = format!("ALTER TABLE docks ADD gate_{index} int DEFAULT {index}");
+        fixture.check_change(&change, &format!("SELECT gate_{index} FROM Docks WHERE id = 1")).await;
+    }
+    fixture.upstream.query_rows("ALTER TABLE docks ADD note text").await;
+    assert_eq!(fixture.client.query("SELECT note FROM docks", &[]).await.unwrap().len(), 2);
+    assert_eq!(query_error(&fixture.client, "SELECT missing FROM docks").await.0, "42703");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
 async fn recency_covers_a_transaction_that_begins_with_any_statement() {
     let fixture = Fixture::start(&[DOCKS, PUBLISH_ALL]).await;
     let writer = fixture.upstream.connect().await;

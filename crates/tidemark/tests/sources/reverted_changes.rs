@@ -252,3 +252,83 @@ async fn a_value_does_not_keep_the_name_of_a_short_lived_object() {
         .await;
     fixture.check_change("DELETE FROM audit", "TABLE audit").await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_value_does_not_keep_the_name_of_a_temporary_or_toast_relation() {
+    let tables = "CREATE TABLE audit (id serial PRIMARY KEY, relations regclass[]); CREATE TABLE notes (body text)";
+    let fixture = Fixture::start(&[tables, "CREATE PUBLICATION feed FOR TABLE audit"]).await;
+    let session = fixture.upstream.connect().await;
+    query_rows(&session, "CREATE TEMPORARY TABLE imports ()").await;
+    fixture.check_change("", "TABLE audit").await;
+    assert_eq!(fixture.count_table_snapshots().await, 1.0);
+    for change in [
+        "INSERT INTO audit (relations) VALUES ('{pg_class,imports}')",
+        "ALTER TABLE imports RENAME TO exports",
+        "INSERT INTO audit (relations) VALUES ('{exports}'); DROP TABLE exports; CREATE TEMPORARY TABLE exports ()",
+        "INSERT INTO audit (relations) VALUES ('{exports}')",
+        "DROP TABLE exports",
+        "INSERT INTO audit (relations) SELECT ARRAY[reltoastrelid] FROM pg_class WHERE relname = 'notes'",
+        "ALTER TABLE notes ALTER body TYPE text USING body || ''",
+    ] {
+        query_rows(&session, change).await;
+        fixture.check_change("", "TABLE audit").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_value_does_not_keep_the_name_of_a_short_lived_object_in_a_schema_without_usage() {
+    let setup =
+        "CREATE TABLE audit (id int PRIMARY KEY, relation regclass, relations regclass[]); CREATE SCHEMA hidden;
+        CREATE TABLE hidden.\"Old notes\" (); CREATE ROLE reader LOGIN REPLICATION; GRANT SELECT ON audit TO reader;
+        CREATE PUBLICATION feed FOR TABLE audit";
+    let fixture = Fixture::connect_systems(TestCluster::start_small(), Upstream::start(""), &[setup]).await;
+    let options = format!("HOST '127.0.0.1', PORT {}, USER 'reader', DATABASE 'postgres'", fixture.upstream.port);
+    query_rows(&fixture.client, &format!("ALTER CONNECTION tms TO POSTGRES ({options}, SSL MODE 'disable')")).await;
+    fixture.create_source().await;
+    let name = "'hidden.\"Old notes\"'";
+    let insert = format!("INSERT INTO audit VALUES (1, {name}, ARRAY[{name}, 'pg_class', NULL, '0', '7']::regclass[])");
+    fixture.check_change(&insert, "TABLE audit").await;
+    assert_eq!(fixture.count_table_snapshots().await, 1.0);
+    for values in ["2, 'hidden.stage'", "3, NULL, '{hidden.stage}'"] {
+        let change =
+            format!("CREATE TABLE hidden.stage (); INSERT INTO audit VALUES ({values}); DROP TABLE hidden.stage");
+        fixture.check_change(&change, "TABLE audit").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn writes_arrive_that_the_row_filter_of_a_temporary_parent_has_hidden() {
+    let setup = "CREATE TABLE scans (id int PRIMARY KEY, note varchar(5)) PARTITION BY RANGE (id);
+        CREATE TABLE old_scans (LIKE scans INCLUDING ALL); INSERT INTO old_scans VALUES (1);
+        CREATE PUBLICATION feed FOR TABLE old_scans, scans WHERE (id >= 100) WITH (publish_via_partition_root)";
+    let fixture = Fixture::start(&[setup]).await;
+    let harmless_ddl = "GRANT SELECT ON old_scans TO PUBLIC; ALTER TABLE old_scans ALTER note SET DEFAULT 'new'";
+    fixture.check_change(harmless_ddl, "TABLE old_scans").await;
+    assert_eq!(fixture.count_table_snapshots().await, 2.0);
+    let change = "ALTER TABLE scans ATTACH PARTITION old_scans FOR VALUES FROM (0) TO (100); UPDATE scans SET id = 2;
+        ALTER TABLE scans DETACH PARTITION old_scans";
+    fixture.check_change(change, "TABLE old_scans").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn writes_arrive_while_a_partition_briefly_has_another_replica_identity() {
+    let setup = "CREATE TABLE scans (id int PRIMARY KEY, label text NOT NULL) PARTITION BY RANGE (id);
+        CREATE TABLE early_scans PARTITION OF scans DEFAULT; CREATE UNIQUE INDEX by_label ON early_scans (label);
+        INSERT INTO scans VALUES (1, 'a'), (2, 'b'), (3, 'c');
+        CREATE PUBLICATION feed FOR TABLE scans WITH (publish_via_partition_root)";
+    let fixture = Fixture::start(&[setup]).await;
+    for identity in ["DEFAULT", "USING INDEX $table_pkey"] {
+        let set_identity =
+            |table| format!("ALTER TABLE {table} REPLICA IDENTITY {}", identity.replace("$table", table));
+        fixture.check_change(&["scans", "early_scans"].map(set_identity).join(";"), "TABLE scans").await;
+        for write in ["UPDATE scans SET id = id + 10", "DELETE FROM scans WHERE id = (SELECT min(id) FROM scans)"] {
+            let reversal = set_identity("early_scans");
+            let change = format!("ALTER TABLE early_scans REPLICA IDENTITY USING INDEX by_label; {write}; {reversal}");
+            fixture.check_change(&change, "TABLE scans").await;
+        }
+    }
+}

@@ -16,11 +16,10 @@ async fn wait_for_blocked_session(upstream: &Upstream, blocker: &Client) -> Stri
     wait_until(async || upstream.query_rows(&sql).await.pop().ok_or(format!("no rows in {sql}"))).await
 }
 
-#[tokio::test]
-#[ignore = "needs PostgreSQL"]
-async fn a_snapshot_starts_again_if_its_exporting_connection_ends() {
-    let scripts = [DOCKS, "CREATE TABLE scans (id int PRIMARY KEY)", PUBLISH_ALL];
-    let fixture = Fixture::connect_systems(TestCluster::start_small(), Upstream::start(""), &scripts).await;
+/// Creates the source, whose snapshot waits for the lock of the table `scans` until the returned session commits. Also returns the
+/// process identifier of the exporting connection.
+async fn start_with_locked_scans(scripts: &[&str]) -> (Fixture, Client, String) {
+    let fixture = Fixture::connect_systems(TestCluster::start_small(), Upstream::start(""), scripts).await;
     let upstream = &fixture.upstream;
     // A new slot waits for two generations of writers. The third delays the snapshot's readers with its lock.
     let first_writer = begin_transaction(upstream, "SELECT pg_current_xact_id()").await;
@@ -32,6 +31,41 @@ async fn a_snapshot_starts_again_if_its_exporting_connection_ends() {
     let lock_holder = begin_transaction(upstream, "LOCK scans").await;
     query_rows(&second_writer, "COMMIT").await;
     assert_ne!(wait_for_blocked_session(upstream, &lock_holder).await, exporter_id);
+    (fixture, lock_holder, exporter_id)
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_snapshot_has_no_rows_of_a_table_that_briefly_took_the_name_or_became_a_partition() {
+    let setup = "CREATE SCHEMA live; CREATE SCHEMA staging; CREATE TABLE scans (id int PRIMARY KEY);
+        CREATE TABLE live.loads (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE staging.loads (id int PRIMARY KEY);
+        CREATE TABLE early_loads PARTITION OF live.loads FOR VALUES FROM (0) TO (100);
+        INSERT INTO live.loads VALUES (1); INSERT INTO staging.loads VALUES (101);
+        CREATE PUBLICATION feed FOR TABLE live.loads, scans WITH (publish_via_partition_root)";
+    let swap =
+        "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA staging RENAME TO live; ALTER SCHEMA old RENAME TO staging";
+    let attach = "ALTER TABLE live.loads ATTACH PARTITION staging.loads FOR VALUES FROM (100) TO (200)";
+    for (change, reversal) in [(swap, swap), (attach, "ALTER TABLE live.loads DETACH PARTITION staging.loads")] {
+        let (fixture, lock_holder, _) = start_with_locked_scans(&[setup]).await;
+        fixture.upstream.query_rows(change).await;
+        // This lock is granted when the snapshot ends, and delays the next check of the catalog.
+        let (catalog_holder, _) = tokio::join!(begin_transaction(&fixture.upstream, "LOCK pg_enum"), async {
+            let count_waits = "SELECT count(*) FROM pg_locks WHERE relation = 'pg_enum'::regclass AND NOT granted";
+            wait_until_rows(&lock_holder, count_waits, &["1"]).await;
+            query_rows(&lock_holder, "COMMIT").await
+        });
+        wait_for_blocked_session(&fixture.upstream, &catalog_holder).await;
+        query_rows(&catalog_holder, &format!("{reversal}; COMMIT")).await;
+        assert_eq!(query_rows(&fixture.client, "TABLE loads").await, ["1"], "after {change}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_snapshot_starts_again_if_its_exporting_connection_ends() {
+    let scripts = [DOCKS, "CREATE TABLE scans (id int PRIMARY KEY)", PUBLISH_ALL];
+    let (fixture, lock_holder, exporter_id) = start_with_locked_scans(&scripts).await;
+    let upstream = &fixture.upstream;
     assert_eq!(upstream.query_rows(&format!("SELECT pg_terminate_backend({exporter_id}, 60000)")).await, ["t"]);
     query_rows(&lock_holder, "COMMIT").await;
     fixture.check_change("UPDATE docks SET load = load + 1", "TABLE docks").await;
