@@ -389,6 +389,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C902: a table that is rewritten while a retained view is down stops that view's archive](bugs/C902-rewritten-table-stops-view-archive.md)
 - [C915: after a worker's restart, resumes of replaced views wait until their history has expired](bugs/C915-replays-hold-slots-that-their-input-needs.md)
 - [C922: a position is resumable for only 10 s if a plain view changes twice in quick succession](bugs/C922-resume-lacks-intermediate-input.md)
+- [C940: a transaction that overlaps `ALTER PUBLICATION` stops a source at its next connection](bugs/C940-publication-change-fails-replay-check.md)
 - [C952: `ADD PRIMARY KEY` waits for a dead compute worker after its commit](bugs/C952-committed-ddl-waits-for-dead-worker.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
@@ -462,11 +463,13 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D792: `drain` counts a worker that is cut off from its peers as a copy, and leaves retained history on one disk](bugs/D792-drain-counts-a-worker-that-is-cut-off.md)
 - [D810: a coordinator that is being removed can lead with a superseded process](bugs/D810-removed-coordinator-campaigns.md)
 - [D838: The upgrade makes the retained history of a replaced or moved view unreadable, also for a superuser](bugs/D838-upgrade-hides-history-of-replaced-view.md)
+- [D914: a followed table loses its writes while it is briefly a partition of a table with a row filter](bugs/D914-briefly-attached-table-loses-writes.md)
 - [D925: The restore of a backup of 86331099 loses the history of replaced views, and can return another column](bugs/D925-restore-omits-definition-summaries.md)
 - [D926: Replacing a restored view that is still hydrating discards its retained times since the restore](bugs/D926-replacement-abandons-restored-view.md)
 - [D927: A view that has moved to a source loses its earlier retained times at an eviction](bugs/D927-source-hides-earlier-history.md)
 - [D928: The replacement of a worker that is only down deletes the last copy of a restored history](bugs/D928-replacement-discards-restored-history.md)
 - [D929: After a catalog eviction, the replacement of a worker that is only down deletes the last copy of earlier times](bugs/D929-replacement-discards-history-before-eviction.md)
+- [D930: a trial upgrade on a copy of a `tidemark up` directory takes the original's replication slot](bugs/D930-upgraded-up-copy-takes-slot.md)
 - [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
 - [K2: damage to the last fsynced batch passes for a torn tail](bugs/K2-damaged-last-batch.md)
 - [K3: a forced rejoin of a coordinator on a rolled-back disk loses cuts](bugs/K3-forced-rejoin-on-an-old-disk.md)
@@ -655,6 +658,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W836: After `real` becomes `double precision`, literals in set operations and array operators still change, and views lose rows](bugs/W836-widened-real-still-changes-literals.md)
 - [W910: behind pgbouncer, `SET transaction_isolation` is lost if the pooled session already has that mode](bugs/W910-pooled-choice-is-not-reported.md)
 - [W911: behind pgbouncer, new clients keep a stale default that their role no longer has](bugs/W911-pool-keeps-former-stale-default.md)
+- [W912: DDL that is reverted during a source's snapshot leaves wrong rows](bugs/W912-snapshot-reads-transient-relation.md)
+- [W913: a source misses deletes while a partition briefly has another replica identity](bugs/W913-reverted-partition-identity-misses-deletes.md)
 - [W950: `CREATE TABLE AS` lists its own table in the system relations](bugs/W950-create-table-as-lists-its-table.md)
 - [W951: a cursor or a bound portal reads the settings of its start](bugs/W951-cursor-reads-settings-of-its-start.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
