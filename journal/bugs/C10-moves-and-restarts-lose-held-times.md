@@ -36,3 +36,5 @@ A transaction that outlasts the wait is served by the [fix of K25](K25-rebuild-e
 within the 0.2 s that a hold takes to arrive, counted from the end of the history.
 
 **Tests.** `held_times::*` (operations), `leases::tests::the_snapshots_of_the_most_sessions_are_all_reported` (timeline).
+
+**Expected failure.** `tests/known_issues/stopped_view_withholds_archive.py`. It covers the subscription to archived times of a stopped view. The 72000 at the end of the history is a race of 0.2 s, and has no script.

@@ -30,3 +30,5 @@ only. The lazy DFAs of cached patterns are bounded by their number alone.
 **Tests.** `copied_rows_are_reserved_while_they_are_built`, `an_upsert_and_a_window_stop_before_they_have_built_all_values`
 and `lookup_keys_and_the_parameters_of_portals_are_reserved`
 (resource_limits), `a_statement_folds_a_bounded_total_of_large_constants` and `the_cache_is_bounded_in_bytes` (tidemark-expr).
+
+**Expected failure.** `tests/known_issues/large_values_exceed_memory_limit.py`. Parsing 10 MB of JSON takes an ingest worker with a limit of 128 MiB to 255 MiB.

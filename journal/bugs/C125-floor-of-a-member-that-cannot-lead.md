@@ -23,3 +23,5 @@ member with the full disk, or free it.
 **Cost.** One new request between replicas.
 
 **Tests.** `consensus/tests/replication/floors.rs`.
+
+**No expected failure.** Both other members must stop after their votes and before the first entry of the new term. Signals cannot select that moment in real processes.

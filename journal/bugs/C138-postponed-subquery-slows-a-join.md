@@ -12,3 +12,5 @@
 is the cost of the guard. A `WITH` query keeps the subquery below the join.
 
 **Test.** `the_fields_of_a_document_are_read_below_the_join` (statements).
+
+**Expected failure.** `tests/known_issues/joined_rows_carry_subquery_input.py`. The joined copies of ten documents of 50 kB exceed a `--max-result-bytes` of 20 MB.

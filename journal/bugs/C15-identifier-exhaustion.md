@@ -33,3 +33,5 @@ session and cut at most.
 
 - `access`: `rolled_back_ddl_uses_about_one_identifier_for_each_object`
 - `catalog`: `no_identifier_of_an_exchange_is_reserved`
+
+**No expected failure.** The sequence has 2^32 identifiers, and a session takes at most 64 per cut. Even 1,000 sessions would need over ten minutes.

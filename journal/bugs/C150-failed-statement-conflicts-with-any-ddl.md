@@ -29,3 +29,5 @@ and the failed or discarded operations to a copy of the catalog, and requires th
 The whole catalog version is still required above 1 MiB of guards, and for a statement that failed in the binder after it had read the whole catalog, such as `DROP CLUSTER` of a missing cluster.
 
 **Test.** `a_transaction_with_rolled_back_statements_commits_beside_unrelated_ddl` (view_consistency) replaces the script.
+
+**Expected failure.** `tests/known_issues/failed_ddl_conflicts_with_any_ddl.py`. Its failed statement is the `DROP CLUSTER` of a missing cluster.

@@ -15,3 +15,5 @@ add the timeout to every query of that view.
 **Cost.** A signal to a session of a dead frontend can take 750 ms.
 
 **Test.** `a_cancel_reaches_a_frontend_that_is_cut_off_from_the_coordinators` (fencing).
+
+**Expected failure.** `tests/known_issues/activity_omits_disconnected_frontend.py`. It blocks only the links between one frontend and the coordinators.

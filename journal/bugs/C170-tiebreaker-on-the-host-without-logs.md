@@ -13,3 +13,5 @@ snapshot of one machine would otherwise roll back the coordinators and a majorit
 **Limit.** If both hosts have logs, the loss of one of them stops the other's tables too. No majority can avoid that on two hosts.
 
 **Test.** `on_two_hosts_the_majority_is_where_the_logs_or_most_coordinators_are`.
+
+**Expected failure.** `tests/known_issues/loss_of_one_of_two_hosts_stops_writes.py`. Three loopback addresses are its hosts.

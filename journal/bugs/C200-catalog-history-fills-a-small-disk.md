@@ -13,3 +13,5 @@ nothing for the log. The DDL that would shorten the retention needs the log too.
 The leader should refuse DDL that adds versions, with 53100, before the reserve is reached.
 
 **Test.** Only that seed, for as long as its trace stays the same.
+
+**Expected failure.** `tests/known_issues/catalog_history_fills_coordinators.py`. On disks of 16 MiB, about 55 replacements of a view with a literal of 30 kB stop all writes.

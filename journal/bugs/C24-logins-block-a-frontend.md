@@ -19,3 +19,5 @@ second still delays others.
 
 **Tests.** `expensive_web_logins_block_neither_sessions_nor_other_roles`, `silent_sockets_are_evicted_for_a_login`,
 `incomplete_requests_are_evicted_for_a_readiness_probe`.
+
+**Expected failure.** `tests/known_issues/disconnect_behind_pipeline_keeps_hold.py`. It covers the disconnect behind a pipeline. The delay of logins depends on the speed of the machine, and has no script.

@@ -14,3 +14,5 @@ allocates a whole frame when its header arrives, and each connection can carry t
 replicas would differ.
 
 **Possible fix.** Let such a value wait for memory or unwind its computation, as the end of a quota of work does. Send all large answers in pages.
+
+**Expected failure.** `tests/known_issues/large_values_exceed_memory_limit.py`. One query with four values of 60 MB takes an ingest worker with a limit of 128 MiB past its cap.

@@ -27,3 +27,5 @@ copy has no hold of its own, so neither rule applies to it; its readers fall bac
 
 **Tests.** `an_overloaded_view_abandons_its_backlog` (history), `a_view_also_holds_the_duration_of_its_hydration_until_it_has_caught_up` (timeline),
 and those of `backlog.rs`.
+
+**Expected failure.** `tests/known_issues/lagging_view_ends_subscription.py`. A subscriber gets 72000 when its view abandons a backlog.

@@ -14,3 +14,5 @@ retained history over a slow link is untested.
 
 **Test.** `commits_fill_a_link_without_exceeding_their_lifetime` in `backup/commit_window.rs`, on a simulated link. The tester's script, 45 MB over
 10 Mbit/s, passes in 41 s.
+
+**Expected failure.** `tests/known_issues/restore_fails_on_slow_link.py`. At 0.4 Mbit/s, a restore of 1.5 MB had neither finished nor failed after 100 s.

@@ -56,3 +56,5 @@ These are single runs of debug builds on a shared machine.
 
 The announcement, the admission and the measuring pass are gone: journal/decisions/work-classes.md. The consumer's budget remains, and so do the tests in
 `resource_limits`, with their limits. `a_large_timestamp_is_sent_in_chunks_within_the_credit` replaces the test of the announcement.
+
+**Expected failure.** `tests/known_issues/endless_snapshots_block_other_views.py`. It covers the endless snapshots, on a worker whose small memory limit lowers the budget to 32 MiB.

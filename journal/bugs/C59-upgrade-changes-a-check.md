@@ -19,3 +19,5 @@ later releases. The file changes only when the node joins a deployment of this r
 **Cost.** Going back needs a backup by the old binary, as the changelog already said. The first start after the upgrade waits for space on a full disk.
 
 **Tests.** `format_2::a_directory_is_refused_by_releases_before_its_last_one` and `format_2::a_new_backup_has_a_version_that_the_release_of_format_2_refuses` (disk_format).
+
+**No expected failure.** It needs rows that 0efc66b has stored under such a constraint. CI runs the scripts with the current binary only, and no fixture of that release has one.

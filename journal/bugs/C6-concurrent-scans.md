@@ -22,3 +22,5 @@ the others of that size until they end or are cancelled. A peek that kills its w
 
 **Tests.** `memory::sessions::concurrent_large_aggregations_take_turns_on_their_worker` in `resource_limits`, and
 `resends::answers_above_the_limit_of_a_connection_wait_for_their_client` and `a_scan_that_keeps_losing_its_worker_fails` in the data plane's `protocols`.
+
+**No expected failure.** The read must kill its worker before the first report, and in every attempt. That needs a memory cap from the kernel, and the kill races with the report.

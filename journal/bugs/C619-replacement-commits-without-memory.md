@@ -15,3 +15,5 @@
 **Remainder.** The original case passed in one of two runs. In the other, on an overloaded machine, the statement succeeded and 5 of 23 reads gave 53200, because the worker had stopped a generation that
 served. The logs of that run are not kept. Reading `compute/src/view_memory.rs` gives two candidates: a staged build is not registered while it loads its snapshots, so a shortage
 then stops the serving generation; and after the commit, the ended generation has the same priority as its successor. Registering staged builds first, and stopping ended generations first, would address them. Neither was tried.
+
+**No expected failure.** The original case was repeated three times on a busy machine with f5b7a5d5. Each statement gave 53200, and no read failed. The remainder needs the shortage to begin in one phase of the build, which no client can force.

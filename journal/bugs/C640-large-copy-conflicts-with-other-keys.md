@@ -9,3 +9,5 @@
 **Test.** `a_stage_conflicts_only_with_a_prepare_that_has_read_its_keys` and `a_prepared_stage_protects_only_its_keys_until_the_term_ends`.
 
 **Cost.** One hash per protected or written key while a stage is prepared. A stage still conflicts with a prepared transaction that has read its partition by a filter, because the leader has no index of its rows.
+
+**Expected failure.** `tests/known_issues/staged_write_conflicts_with_filter.py`. The large transaction must span several logs. With one log it waits for the reader, and commits.

@@ -17,3 +17,5 @@ old prepare, whose writes conflict with the reads of the new one.
 
 **Test.** `a_commit_does_not_conflict_with_its_own_expired_attempt` failed without the fix. It depends on a race to fail, but not to pass.
 Its script had no conflict in 6 pauses on the fixed build.
+
+**No expected failure.** The abort must overtake its own prepare between two connections of one frontend. The proxy of the scripts stalls all connections of a pair of nodes alike, and cannot select one message.

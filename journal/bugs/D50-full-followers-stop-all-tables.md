@@ -11,3 +11,5 @@ that read it get the `full archive` hold. Marking the worker's archives as full 
 **Cost.** The view's inputs on other logs are refused too. The report takes up to 200 ms and a cut, so a burst that fills the whole margin in that time can still stop the log.
 
 **Test.** `full_followers_stop_only_the_writers_of_a_retained_view_that_is_down`.
+
+**No expected failure.** The burst must fill both followers between two reports of their disks. Whether it does depends on the speed of the machine, so a script would pass on a busy one.

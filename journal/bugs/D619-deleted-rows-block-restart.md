@@ -14,3 +14,5 @@ Dropped tables are no longer loaded at all. A replica that still does not fit na
 
 **What remains.** The limit must fit the largest state of one log since its checkpoint, with its staged chunks. The limit under which that state was written always does. A
 lower one can fit the current rows and not that state. The replica then stops and names a limit, under which it takes the smaller checkpoint.
+
+**Expected failure.** `tests/known_issues/lowered_limit_stops_replica.py`. It lowers the limit after a deletion that makes no checkpoint due.

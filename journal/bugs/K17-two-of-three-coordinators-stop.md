@@ -26,3 +26,5 @@ commit still waits, as the proof requires; the docs list it as a limit.
 
 **Tests.** `fencing::coordinator_membership`, and the faults `RestartWithoutVoter` and `DuplicateWithoutVoter`. The script of the known issue restarted the second
 coordinator at once, so it was deleted instead of converted.
+
+**Expected failure.** `tests/known_issues/coordinator_restart_after_death_stops_writes.py`. It kills two coordinators at once, and restarts one.

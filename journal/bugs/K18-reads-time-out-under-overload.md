@@ -13,3 +13,5 @@ views, so nothing slows the writers. The case on many machines was not repeated.
 **Fixed for several views** by [backpressure](../decisions/backpressure.md). One view must not stop a feed, so it [skips its backlog for its readers](../decisions/bounded-lag.md).
 
 **Test.** `skipping_views.rs`, and the fault `LaggingView`. The test's backlog is 4 * 10^10 rows, so the result does not depend on the machine.
+
+**No expected failure.** It was seen only after a minute of 1.5 million changes/s on 39 machines.

@@ -9,3 +9,5 @@
 **Tried.** Nothing yet. The case needs many machines.
 
 **Test.** None: no script shows it on one machine.
+
+**No expected failure.** It was seen only at the peak load of 39 machines, and its verdict is a duration.

@@ -30,3 +30,5 @@ Each frontend grew from 160 MiB to 1,280, of which 1,100 are buffers. By reading
 The limit of 1.25 times needs snapshots that stream, and a stalled reader that gives up its backlog and resumes from the workers' history.
 
 **Test.** `hundreds_of_snapshots_stay_exact_while_others_are_released` (store).
+
+**No expected failure.** The growth takes 13 minutes under 4,000 leaked sessions, and the slowdown is a measurement of latency.

@@ -54,3 +54,5 @@ The second bound and the timeout of a replay are gone: see [the decision](../dec
 fill the disk, so other tables stay writable.
 
 Test: `changes_under_an_archive_hold_are_never_revoked` in `dataplane/src/host/eviction.rs`, and `a_replay_waits_for_a_disk_that_refuses_its_files` (history).
+
+**Expected failure.** `tests/known_issues/stopped_view_withholds_archive.py`. A backup fails while a retained view is stopped at its memory limit.

@@ -45,3 +45,5 @@ only subqueries read is maintained once for each of them, and so is such a subqu
 
 **Closed as documented behaviour.** PostgreSQL 15 gives the same error under another plan, so this is no wrong answer. docs/reference/sql.md describes it under "Results that depend
 on the plan", and `relational::plan_dependent_results` tests that behaviour.
+
+**Expected failure.** `tests/known_issues/view_fails_on_unjoined_row.py`. The view fails where its query succeeds.

@@ -15,3 +15,5 @@ timestamp of the cut, and says nothing about when it is published.
 An independent check found the first test less strict than the original script: it commits DDL, which does not pass through the write client or a log, and its leader survives.
 `rows_of_a_cut_that_a_later_leader_publishes_after_the_lifetime_are_not_missed` has both. It pauses the two witnesses without the log, and kills the leader.
 The original partition was also repeated on real processes. For 33 s a plain read lacked the row while all three documented checks waited, and after the partition the row was visible.
+
+**Expected failure.** `tests/known_issues/outcome_check_needs_old_frontend.py`. The check after a lost connection gives 57P03 while the old frontend is dead.

@@ -45,3 +45,5 @@ a key can include hidden rows.
 Lookups of visible rows and read-only transactions cost what they did.
 
 **Tests.** `a_conflict_does_not_distinguish_a_hidden_key_from_an_absent_one` and `a_deadline_does_not_distinguish_a_hidden_key_from_an_absent_one` replace the script.
+
+**Expected failure.** `tests/known_issues/missing_key_conflicts_with_table.py`. A lookup of a missing key conflicts with the insert of another key.

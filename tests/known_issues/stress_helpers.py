@@ -17,3 +17,8 @@ def measure_cpu_seconds(cluster, key, connection, *statements):
     for statement in statements:
         connection.run_query(statement)
     return max(read_tick_count() - initial_tick_count, 1) / os.sysconf("SC_CLK_TCK")
+
+
+def read_peak_resident_mib(cluster, key):
+    with open(f"/proc/{cluster.processes[key].pid}/status") as status_file:
+        return next(int(line.split()[1]) for line in status_file if line.startswith("VmHWM")) >> 10
