@@ -11,3 +11,6 @@
 **Cost.** Such a rolling restart waits until the input returns.
 
 **Test.** `a_worker_whose_input_is_down_is_not_ready_while_only_a_peer_is_hydrated` (operations).
+
+**That wait is no bug.** It lasts exactly as long as the view's input is down, or its replica fails on that worker. With any bound, the rolling restart would then stop the last hydrated replica, which is this bug again.
+Reads continue meanwhile, and `/readyz` names the cause.

@@ -17,7 +17,7 @@ From reading the code. `decide_identity` (tidemark/src/node/identity/decision.rs
 
 ## The fix
 
-A frontend serves no SQL, and a restore does not start, until the deployment has a [witness](../decisions/witness-quorum.md). The first one is an ingest worker, and a worker with the
+A frontend serves no SQL, and no backup or restore starts, until the deployment has a [witness](../decisions/witness-quorum.md). The first one is an ingest worker, and a worker with the
 identity of the former deployment refuses to join. So the empty deployment answers nothing. The frontend's log and `/readyz` say that it waits for the first ingest worker.
 The same rule fixes [D786](D786-rollback-before-first-ingest-worker.md).
 

@@ -24,3 +24,6 @@ a rejoining peer as an empty disk would, which the rejoin rule already tolerates
 **Cost.** One checkpoint per damaged range. A coordinator that cannot read an entry to apply it still exits; it has no other replica.
 
 **Tests.** `leader_replaces_unreadable_entries_with_a_snapshot`, and the tests of `fencing/unreadable_files.rs`.
+
+**That exit breaks no promise.** The coordinator cannot skip the entry, so it can only stop. To the others that is the crash of one member, which the fault model covers, and its restart recovers
+the damaged log from them. Two such exits at once need two failed disks of one group.

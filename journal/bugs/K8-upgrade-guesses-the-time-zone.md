@@ -34,3 +34,5 @@ Keeping their constants was a wrong answer for a session in another zone. The ex
 a row that evaluates it fails: reads, `DELETE` and an `INSERT` that gives the column still work. `SHOW CREATE` no longer adds a guessed offset to such a
 literal, so the remedy is to run its text in the intended zone and to copy the rows.
 Test: `a_default_or_check_fails_where_the_zones_that_fit_its_constants_give_different_values`.
+
+The rest has no script: it needs two deployments of format 1 running, and by the proof its files equal those of a correct run.

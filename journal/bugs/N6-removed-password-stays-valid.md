@@ -17,3 +17,5 @@ upgrade. So the backups are equal, and a restore must admit the password in both
 Data directories without an item from format 1 are equal in the same way, once their logs are compacted, if B starts at the time of A's upgrade.
 
 **Tests.** `passwords` in `disk_format`, and `an_item_from_before_the_first_epoch_shows_an_upgrade_from_format_1`.
+
+The rest has no script: it needs a4d2dbe and a32ec70 running, and by the proof its files equal those of a correct run.

@@ -53,3 +53,5 @@ Both executions have the same catalog and the same updates at every timestamp. I
 Let another deployment create the table at the time of that restore, and insert the same rows at the same timestamps. The two backups differ only in `created_at` and `restores`. The second restore sets `created_at`
 of each table to its own time, takes `count` from its target and `first_new_item_id` from `next_item_id`, and adds to `item_id_offset`, which is 0 after a restore into an unused deployment. So the two results are equal.
 After a first restore into a used deployment the offset shows that some restore happened, but not whether its load is still within the retained times.
+
+The rest has no script: it needs a restore by a4d2dbe or 0efc66b running, and by the proof its files equal those of a correct run.

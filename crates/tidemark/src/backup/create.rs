@@ -62,6 +62,7 @@ pub async fn create_backup(options: BackupOptions) -> anyhow::Result<()> {
         .for_row_transfer()
         .register_tool(&format!("{}{:08x}", tidemark_catalog::metadata::BACKUP_NAME_PREFIX, rand::random::<u32>()))
         .await?;
+    super::require_witnesses(&node.control, options.timeout).await?;
     let reads = ReadCoordinator::start(&node.network, &node.control);
     let mut attempt = 1;
     let manifest = loop {

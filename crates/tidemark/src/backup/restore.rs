@@ -34,6 +34,8 @@ const MAX_HISTORY_ROUNDS: usize = 10;
 const MEMORY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(120));
 /// A catalog change ends once its items have this size, which keeps it far below the limit of one change.
 const ITEM_BATCH_BYTES: usize = 1 << 20;
+/// How long the first ingest worker of a new deployment may take to join.
+const FIRST_WORKER_TIMEOUT: Duration = Duration::from_secs(60);
 /// The manifests of earlier versions have no checksum.
 const FIRST_CHECKED_FORMAT_VERSION: u64 = 3;
 /// The timestamp of such a manifest may be this far ahead of the clock.
@@ -79,7 +81,7 @@ pub async fn restore_backup(options: RestoreOptions) -> anyhow::Result<()> {
     }
     catalog.record_restored_upgrades(manifest.upgrades.iter().copied());
     let (network, control) = &options.target.for_row_transfer().connect().await?;
-    control.wait_for_witnesses().await;
+    super::require_witnesses(control, FIRST_WORKER_TIMEOUT).await?;
     let start = CatalogOp::Restore { backup_timestamp: timestamp, step: catalog.build_restore_start() };
     // A deployment that will refuse the restore must keep its timeline.
     Catalog::clone(&control.get_metadata().catalog).apply(&start, timestamp)?;

@@ -191,6 +191,8 @@ async fn no_frontend_serves_the_empty_deployment_of_coordinators_that_initialize
     deployment.wait_until_ready("coordinator-0").await;
     deployment.wait_until_unready("frontend-0", WAITING_FOR_FIRST_WORKER).await;
     assert!(!deployment.accepts_sql_connections("frontend-0"));
+    let output = deployment.run_tool("frontend-0", &["backup", "empty", "--timeout=1s"]).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("no ingest worker has joined"), "{output:?}");
 }
 
 #[tokio::test]
