@@ -11,5 +11,5 @@
 **Test.** `the_zones_of_a_sole_replica_and_of_the_peers_of_a_dead_member_are_indispensable`.
 The script and its control pass on the fixed build. The Rust tests were not run without the fix.
 
-**Effect on the checker.** Before it stops a zone, the checker waits for the alert to end, and so waited for good (simulator seed 23). It now ignores the cluster with one replica,
+**Effect on the checker.** Before it stops a zone, the checker waits for the alert to end, and so waited for good (simulator seed 23). It now requires the alert for the cluster with one replica,
 which the metric never listed before. Every other group is awaited as it was.

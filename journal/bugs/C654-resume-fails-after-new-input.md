@@ -17,4 +17,4 @@ the catalog, so a new leader repeats it, and stores it with the other subscripti
 
 **Effect on the checker.** Simulator seed 36 at 425da470 failed with `sinces do not pass` for `counter`, which the checker takes for a table without subscribers. Its plain views
 over that table now made it a subscribed one. By reading, an outage of a subscribed table holds its history for 130 s, and the check waits 120 s. Those views now read a table
-of their own. The check and its timeout are unchanged.
+of their own. The check and its timeout are unchanged. In seed 10 they still read `counter`, and [the hold must end](../decisions/restored-checks.md#checks-that-were-weakened-after-a32ec70).

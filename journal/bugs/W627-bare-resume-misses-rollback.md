@@ -19,7 +19,7 @@ would be now, and marks the times up to there as ambiguous in its epoch. A resum
 
 **Cost.** A restart of all coordinators cannot be told from a rollback. So on a timeline that is ahead, it also refuses valid bare resumes from the first times after it, for as long as the outage lasted.
 A slow clock that is corrected during the outage lengthens that. Times from before the restart and tokens are not affected. The fault checker therefore accepts this one error, only
-after a clock fault and only without a token. Three stored fields, and one byte per epoch in the lineage's message.
+without a token and after a restart of a coordinator during a clock fault and a loss of the quorum. Three stored fields, and one byte per epoch in the lineage's message.
 
 **What remains** is [K7](K7-resume-on-the-original.md): the bound trusts the wall clock. It is too low if the clock went back during the outage, if the new leader's clock is slower than the last one's,
 or if the lost history jumped ahead after the copy. Where the clock is behind the last cut, 60 s are marked. A copy of 86331099 has no lead, and counts as that case.

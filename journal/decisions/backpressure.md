@@ -31,7 +31,7 @@ The rate is in rows, because views spend their time per change. Pacing and its d
 - **Real work is too expensive in the simulator.** With `generate_series` as the load, 40 CPU seconds simulated 9 to 11 s. With `repeat`, which is charged by its bytes, 35 s simulated 16 to 17 s.
 - **The fault check expected a limit without an overload.** With `--max-uncut-bytes=256` and `--tick=50ms`, 16 writers committed 20 rows/s, one per cut, and the views could process 33.
   No limit started, which is correct. The check now also passes if, after 20 s of writes, both views contain all earlier commits within 2 s. Writers that exceed the capacity by more than a tenth still need a limit for that.
-  In 9 of 13 drawn configurations the views kept up for those 20 s without a limit, including all with a tick of 25 or 50 ms. The fault does not exercise limits there.
+  In 9 of 13 drawn configurations the views kept up for those 20 s without a limit, including all with a tick of 25 or 50 ms. The real cause was [equal rows](restored-checks.md#why-the-overload-started-no-limit), and the check now requires a limit again.
 
 ## Measurement
 

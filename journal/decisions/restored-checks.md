@@ -69,3 +69,36 @@ In MiB, from one to four runs with the thread counts of 32 cores:
 | A filter's values | 61 | 488 |
 | The logs' cache | Up to 230, and below the bound within 4 s of the 120 s allowed | 200 |
 | Deleted rows | 71 to 87 | 100 |
+
+## Checks that were weakened after a32ec70
+
+| Check | Now |
+|---|---|
+| Deletions on a full worker, two rows | Restored with the bounded application of cuts (16fb1356): no retry, and the default history budget. |
+| Ambiguous resumes | The error passed after any clock fault, for good. It now needs one step with a clock fault, a lost quorum and a restarted coordinator, and a time that this outage can mark (`harness/ambiguity.rs`). |
+| Holds of replaced plain views | In seed 10 they read `counter` again. The hold must exist, and must be gone 75 s after the last replacement. A since that passes a fixed time would not show that, because a hold that never ends still follows the present by 60 s. The wait would triple the simulated time of other seeds. |
+| The alert for zones | Ignoring the cluster with one replica lost nothing, because the metric had never listed it. Its alert must now be present. |
+| `OUTAGE_BUGS` | `LaggingView` reports its differences as wrong answers, and its three planted bugs count only as such. |
+| `SourceReader` | 42P01 after an acknowledged `CREATE` and a decreasing offset are violations. Only an increase is a success. Each source has its own name, because a `DROP` can take effect late. |
+| `resolve_outcome` | An error that no fault explains is a violation, and a check no longer expires. The simulator waits for the checks after the last fault. Tests on real processes do not, which would add up to 11 s to each. |
+| `paged scan restarts` | Required again. Random faults seldom hit the few milliseconds of a small scan, so `InterruptedCursor` resets the connections between fetches. |
+| `Migrator` | 20 to 200 ms on real processes again, and at most three times that in the simulator. |
+| `OverloadedViews` | A limit must start and drain the backlog in every configuration. See below. |
+
+The replaced case of `a_failed_or_cancelled_replacement_leaves_the_old_view_serving` follows a documented change: a former input can now be dropped, which `history/former_inputs.rs` checks.
+The tests in `statements/dependents.rs` and `environments.rs` have only gained lines.
+
+### Why the overload started no limit
+
+The journal blamed pacing and `--max-uncut-bytes`, so my first change doubled the rows of a commit every 4 s without a limit. With eight rows, two of four seeds still started none, and another
+measured a capacity of 200 rows/s in place of 33. The rows were all equal, so those of one cut were one change with the cost of one row. With an identifier, four of four seeds start a limit
+with single rows. The doubling remains for the configuration that admits one commit per cut.
+
+## New DDL under faults
+
+`TableAlterer` runs `CREATE TABLE AS`, `ADD PRIMARY KEY`, wider types, `NOT NULL`, checks, `OWNER TO`, `SET ROLE` and `REFRESH`, each beside a write through another frontend. The other sessions that run DDL
+abandon their names after any failure. This one keeps the states that the responses permit, so it also sees a failed commit that took effect, and half of an unknown one.
+
+`--check-stored-views` makes the coordinator leader run the upgrade's comparison of all stored views after each change of the catalog. A fifth of the seeds have it.
+
+Still without fault coverage: PostgreSQL sources, default privileges, settings of roles, `COMMENT`, `timestamp(p)`, the reservation of `CREATE TABLE AS` beside a feed, and the operator's overrides.

@@ -198,3 +198,10 @@ pub struct History {
     /// The count and first message of each SQLSTATE.
     pub errors: BTreeMap<String, (usize, String)>,
 }
+
+impl History {
+    /// Lists the timestamps of the strict reads, each of which is a cut.
+    pub fn list_strict_timestamps(&self) -> impl Iterator<Item = Timestamp> + Clone {
+        self.snapshots.iter().filter(|snapshot| snapshot.mode == ReadMode::Strict).map(|snapshot| snapshot.timestamp)
+    }
+}

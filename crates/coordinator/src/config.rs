@@ -48,6 +48,9 @@ pub struct Config {
     /// For fault tests: a file with a signed number of milliseconds to add to the wall clock.
     #[arg(long, hide = true)]
     pub clock_offset_file: Option<std::path::PathBuf>,
+    /// For fault tests: bind every view again after each change of the catalog, and exit if it differs from the stored one.
+    #[arg(long, hide = true)]
+    pub check_stored_views: bool,
 }
 
 /// Converts a duration to the unit of the state machines.

@@ -27,7 +27,7 @@ use crate::metadata_draft::ChangeRequest;
 use crate::stage_planning::{PlanRequest, list_ddl_requests};
 use crate::state::{Command, RequestStatus};
 use crate::stored::encode_command;
-use crate::upgrade::Upgrade;
+use crate::upgrade::{Upgrade, check_stored_views};
 
 const HANDOVER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// DDL waits this long for the stages of its views, which usually take a millisecond. Later ones are a second generation.
@@ -172,7 +172,7 @@ impl LeaderTerm {
     async fn commit_cuts(&self) -> anyhow::Result<()> {
         self.plan_upgrade().await?;
         let coordinator = &self.coordinator;
-        let mut is_first_cut = true;
+        let (mut is_first_cut, mut checked_version) = (true, None);
         loop {
             let deadline_ms = self.leader.lock().get_cut_deadline_ms();
             if coordinator.get_now_ms() < deadline_ms {
@@ -186,6 +186,13 @@ impl LeaderTerm {
             let is_applied = coordinator.machine.propose(self.term, encode_command(&command)?.into()).await?;
             anyhow::ensure!(is_applied, "another command preceded the cut at {}", command.cut.timestamp);
             metrics::counter!("tidemark_cuts_total").increment(1);
+            if coordinator.config.check_stored_views {
+                check_stored_views(
+                    &coordinator.state.read(),
+                    coordinator.list_upgrade_operations,
+                    &mut checked_version,
+                );
+            }
             let mut is_deposed = false;
             self.update_leader(|leader, now_ms| {
                 let state = coordinator.state.read();

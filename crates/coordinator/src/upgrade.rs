@@ -80,6 +80,28 @@ impl Upgrade {
     }
 }
 
+/// Panics if binding the views of `state` again gives one another plan or other columns. It skips the catalog that has
+/// `checked_version`, and one whose upgrade is incomplete.
+pub(crate) fn check_stored_views(
+    state: &State,
+    list_operations: ListUpgradeOperations,
+    checked_version: &mut Option<u64>,
+) {
+    let catalog = &state.metadata.catalog;
+    if checked_version.replace(catalog.get_version()) == Some(catalog.get_version())
+        || state.planned_results_version != Some(tidemark_runtime::format_results_version())
+    {
+        return;
+    }
+    if let Some(operation) = list_operations(catalog, true).first() {
+        let stored = match operation {
+            CatalogOp::RebindView { id, .. } | CatalogOp::RebindPlainView { id, .. } => catalog.get_item(*id),
+            _ => None,
+        };
+        panic!("binding a stored definition again gives {operation:?}, but it is {stored:?}");
+    }
+}
+
 /// Returns whether the last build did not store `PASSWORD NULL`, or can have taken its passwords unasked from one that did not.
 pub(crate) fn may_have_lost_password_removals(state: &State) -> bool {
     let (lineage, catalog) = (&state.lineage, &state.metadata.catalog);

@@ -28,7 +28,7 @@ pub fn list_fault_types() -> Vec<(FaultKind, Target)> {
     types.extend([CoordinatorLeader, Ingest, ReplicatedCompute, Frontend, Serving].map(|target| (Burst, target)));
     types.extend([(EmptyFullDisk, Ingest), (ScarceMemory, Ingest)]);
     types.extend([CoordinatorLeader, Ingest, Frontend].map(|target| (RollingUpgrade, target)));
-    types.extend([(StalledPublication, CoordinatorLeader), (PausedCommit, Frontend)]);
+    types.extend([(StalledPublication, CoordinatorLeader), (PausedCommit, Frontend), (InterruptedCursor, Frontend)]);
     types.extend([CoordinatorFollower, Ingest].map(|target| (StartOnFullDisk, target)));
     types
 }

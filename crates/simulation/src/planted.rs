@@ -23,9 +23,6 @@ const OUTAGE_BUGS: &[&str] = &[
     "both-lanes-disturbed",
     "permanent-write-limit",
     "leader-only-admission",
-    "read-inside-skip",
-    "skip-loses-change",
-    "later-statement-moves",
 ];
 
 /// Each of these disables or weakens the fix of a fault that a release had.
@@ -72,7 +69,7 @@ const STREAM_BUGS: [PlantedBug; 4] = [
 
 /// Bugs of streamed results, and of the streams that subscribers share.
 const FRONTEND_BUGS: [PlantedBug; 3] = [
-    PlantedBug { name: "repeated-scan-rows", faults: &[(ConnectionReset, Frontend); 3] },
+    PlantedBug { name: "repeated-scan-rows", faults: &[(InterruptedCursor, Frontend)] },
     PlantedBug { name: "join-before-frontier", faults: &[(NoFault, Frontend); 3] },
     PlantedBug { name: "unrouted-errors", faults: &[(NoFault, Frontend); 3] },
 ];

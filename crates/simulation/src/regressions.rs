@@ -28,6 +28,9 @@ impl Regression {
     }
 }
 
+/// The seed whose run outlasts the resume history. That takes too long for all of them.
+pub const RESUME_HOLD_SEED: u64 = 10;
+
 /// The index is the seed.
 pub const REGRESSIONS: &[Regression] = &[
     Regression {
@@ -262,5 +265,14 @@ pub const REGRESSIONS: &[Regression] = &[
             &[(DuplicateOfPausedProcess, Ingest, 628)],
             &[(RefusedConnections, CoordinatorLeader, 1409)],
         ],
+    },
+    // The holds that replaced plain views take on their inputs must end, also across a failover.
+    Regression {
+        topology: Topology { ingest_count: 1, replicated_count: 2, unreplicated_count: 1, ..Topology::DEFAULT },
+        stalls: [(0.3, 1), (0.0, 0), (0.0, 0)],
+        load: (1.0, 200),
+        node_flags: &[("coordinator", "--tick=50ms"), ("coordinator", "--check-stored-views")],
+        has_history_pressure: false,
+        steps: &[&[(NoFault, Frontend, 6000)], &[(InterruptedCursor, Frontend, 0)], &[(Kill, CoordinatorLeader, 1000)]],
     },
 ];

@@ -14,12 +14,14 @@ use tidemark_runtime::simulation::{Config, Stalls};
 
 use crate::faults::generate_schedule;
 use crate::platform::SimulatedPlatform;
-use crate::regressions::{REGRESSIONS, Regression};
+use crate::regressions::{REGRESSIONS, RESUME_HOLD_SEED, Regression};
 
 /// A deployment of more than 64 nodes uses relays.
 const SPARE_WORKER_COUNT: usize = 60;
 /// Such a deployment costs several times the CPU time of a small one.
 const RELAY_PROBABILITY: f64 = 0.03;
+/// The share of the seeds that bind every view again after each change of the catalog, which costs CPU time.
+const REBINDING_PROBABILITY: f64 = 0.2;
 /// Twice the 8 MiB that logs leave free, so that they compete with the history of a run for the rest.
 const SMALL_DISK_BYTES: u64 = 16 << 20;
 /// It leaves about 1 MiB beside the files, which is too little for the archives of a run.
@@ -106,6 +108,8 @@ impl Scenario {
                 retains_errors: false,
                 retains_stateless_views: false,
                 is_free_of_overload: true,
+                checks_resume_holds: false,
+                awaits_outcome_checks: true,
             },
             schedule,
         }
@@ -135,6 +139,7 @@ impl Scenario {
                 session_probability,
                 pause_factor,
                 retains_stateless_views: has_pressure,
+                checks_resume_holds: seed == RESUME_HOLD_SEED,
                 ..defaults.workload
             },
             ..defaults
@@ -173,6 +178,8 @@ impl Scenario {
         // Cuts take most of the CPU time, so most seeds have fewer than the default 100 per second.
         let ticks_ms: &[u64] = &[4, 10, 10, 25, 25, 25, 50, 50];
         node_flags.push(("coordinator", format!("--tick={}ms", choose_value(ticks_ms))));
+        node_flags
+            .extend(rand::random_bool(REBINDING_PROBABILITY).then(|| ("coordinator", "--check-stored-views".into())));
         let exceeds_history_budget = rand::random_bool(0.2);
         // These faults wait for a subscription that follows a serving copy, so they need all sessions.
         let needs_all_sessions = has_fault([FaultKind::KillOtherServingWorkers, FaultKind::KillAllServingWorkers]);

@@ -31,6 +31,7 @@ const COUNTERS: &[(&str, &str, &str)] = &[
     ("leader changes", "tidemark_raft_leader_changes_total", ""),
     (RELAYED_MESSAGES, "tidemark_feed_messages_sent_total", ""),
     ("paged scans", "tidemark_paged_scans_total", ""),
+    ("paged scan restarts", "tidemark_paged_scan_restarts_total", ""),
     ("snapshot admissions", "tidemark_snapshot_admissions_total", ""),
     ("snapshot installs", "tidemark_raft_snapshot_installs_total", ""),
     ("compressed change blocks", "tidemark_history_compressed_blocks_total", ""),

@@ -2,6 +2,7 @@
 //!
 //! A seed fixes the schedule and the sessions' choices. Only in the simulator does it fix the timing of the processes.
 
+mod ambiguity;
 mod cluster;
 mod coverage;
 mod disk;
@@ -30,6 +31,7 @@ use tokio::time::Instant;
 use crate::gaps::Gaps;
 use crate::history::Promise;
 use crate::workload::{RECOVERY_TIMEOUT, Report, Workload, WorkloadOptions};
+use ambiguity::compute_ambiguous_duration;
 use cluster::Cluster;
 use coverage::Coverage;
 use injector::{Injector, choose_node};
@@ -38,6 +40,9 @@ use operations::{wait_until_reconciled, watch_operations};
 use platform::Platform;
 use schedule::{FaultKind, Step, Target};
 use topology::{MIN_REDUNDANT_COUNT, Topology};
+
+/// The resume history of 60 s, and the rest of a scenario that has started with `counter`.
+const RESUME_HOLD_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// The parameters of one run.
 #[derive(Clone)]
@@ -156,9 +161,6 @@ impl Run {
             if !matches!(fault.kind, FaultKind::NoFault | FaultKind::Repartition | FaultKind::Restore) {
                 self.workload.record_fault();
             }
-            if matches!(fault.kind, FaultKind::ClockForward | FaultKind::ClockBackward) {
-                self.workload.record_clock_fault();
-            }
             self.log_event(format_args!("{fault:?} on {}", self.cluster.topology.get_node_name(node)))?;
             let random = StdRng::from_rng(&mut self.random);
             let injector = Injector {
@@ -179,6 +181,16 @@ impl Run {
             self.cluster.wait_until_all_up().await?;
             self.workload.wait_until_recovered().await
         };
+        let coordinators = self.cluster.topology.list_coordinators();
+        let faults =
+            step.iter().zip(&nodes).filter(|(fault, node)| fault.kind.is_local() && coordinators.contains(node));
+        let kinds = Vec::from_iter(faults.map(|(fault, _)| fault.kind));
+        let recovery = async {
+            match compute_ambiguous_duration(&kinds, coordinators.len()) {
+                Some(duration) => self.workload.permit_ambiguous_times(duration, recovery).await,
+                None => recovery.await,
+            }
+        };
         tokio::select! {
             result = recovery => result?,
             never = watch_operations(&self.workload) => match never {},
@@ -188,6 +200,20 @@ impl Run {
         self.steps.push((step.clone(), gaps));
         self.coverage.record_step(&self.cluster).await?;
         self.log_event(format_args!("recovered; gaps {:?}", gaps.map(|gap| gap.as_millis())))
+    }
+
+    /// Stops replacing plain views of `counter`, and waits until it no longer keeps the resume history.
+    async fn wait_until_resume_holds_end(&self) -> anyhow::Result<()> {
+        self.workload.release_counter();
+        let (connection, started_at) = (self.workload.connect(0, RECOVERY_TIMEOUT).await?, Instant::now());
+        // A hold that follows the present at a distance would pass any fixed timestamp.
+        let sql = "SELECT count(*) FROM tidemark.holds WHERE collection LIKE '%counter' AND kind IN ('subscription', 'subscriber')";
+        ensure!(connection.query_integer(sql).await? > 0, "no replaced view has kept the resume history of counter");
+        while connection.query_integer(sql).await? > 0 {
+            ensure!(started_at.elapsed() < RESUME_HOLD_TIMEOUT, "counter keeps its resume history");
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        Ok(())
     }
 
     /// Waits until the collections without subscribers are compacted past the present.
@@ -253,6 +279,9 @@ pub async fn run_schedule(options: &RunOptions, schedule: &[Step]) -> anyhow::Re
     let result = async {
         for step in schedule {
             run.run_step(step, options.settle_time).await.map_err(|error| error.context(format!("after {step:?}")))?;
+        }
+        if options.workload.checks_resume_holds {
+            run.wait_until_resume_holds_end().await?;
         }
         run.wait_until_compacted().await?;
         wait_until_reconciled(&run.workload).await?;

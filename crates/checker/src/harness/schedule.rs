@@ -188,6 +188,9 @@ pub enum FaultKind {
     /// In a second deployment, a table, an index and a view fill the memory of a follower and of a compute worker.
     #[value(skip)]
     ScarceMemory,
+    /// A frontend loses its connections to the ingest workers between the fetches of a cursor.
+    #[value(skip)]
+    InterruptedCursor,
 }
 
 impl FaultKind {

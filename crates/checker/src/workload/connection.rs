@@ -81,6 +81,11 @@ impl Failure {
         self.code == "40003" || self.code == Self::NO_RESPONSE
     }
 
+    /// Returns whether a fault can cause this: the classes of connections, rollbacks, resources, operators and I/O.
+    pub fn is_transient(&self) -> bool {
+        ["08", "40", "53", "57", "58", Self::NO_RESPONSE].iter().any(|prefix| self.code.starts_with(prefix))
+    }
+
     /// Reports a response that does not have the requested shape.
     pub fn from_malformed(response: impl std::fmt::Debug) -> Self {
         Self::new(Self::MALFORMED, format!("{response:?}"))

@@ -4,6 +4,8 @@
 //! matches no state of the model.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -20,8 +22,9 @@ const RELATION_NAMES: [&str; 2] = ["first_relation", "second_relation"];
 const SCHEMA_COUNT: usize = 2;
 /// After this many migrations the session starts again in new schemas.
 const MAX_MIGRATION_COUNT: usize = 30;
-/// A lighter workload does not scale this pause, which would then exceed the interval in which a session must succeed.
-const MAX_PAUSE_MS: u64 = 600;
+const PAUSE_MS: Range<u64> = 20..200;
+/// A lighter workload scales the pause only up to this. It would exceed the interval in which a session must succeed.
+const MAX_PAUSE_FACTOR: u32 = 3;
 const READS_PER_MIGRATION: usize = 3;
 
 /// The index of a schema in the search path, and a name in it.
@@ -217,7 +220,8 @@ impl Session {
         }
         self.record_success();
         self.switch_frontend_randomly();
-        self.pause_randomly(MAX_PAUSE_MS).await;
+        let pause = Duration::from_millis(self.random.random_range(PAUSE_MS));
+        tokio::time::sleep(pause * self.recorder.options.pause_factor.min(MAX_PAUSE_FACTOR)).await;
         Ok(())
     }
 

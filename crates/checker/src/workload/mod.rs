@@ -18,9 +18,11 @@ pub(crate) mod schema;
 mod session;
 mod source_reader;
 mod subscriber;
+mod table_alterer;
 mod transactor;
 mod writer;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
@@ -59,8 +61,10 @@ struct Recorder {
     has_bulk_feed: AtomicBool,
     /// Set until the first fault, if the cluster is free of overload.
     expects_no_errors: AtomicBool,
-    /// Whether the wall clock of a coordinator has jumped.
-    has_clock_fault: AtomicBool,
+    /// The times from which a resume without a token may be refused as ambiguous.
+    ambiguous_times: Mutex<Vec<RangeInclusive<Timestamp>>>,
+    /// Whether plain views read `counter`, which keeps the resume history while DDL replaces them.
+    has_views_of_counter: AtomicBool,
     /// Suspends the sessions that write or run DDL.
     is_idle: AtomicBool,
     is_ddl_suspended: AtomicBool,
@@ -124,7 +128,8 @@ impl Workload {
             is_stopping: AtomicBool::new(false),
             has_bulk_feed: AtomicBool::new(true),
             expects_no_errors: AtomicBool::new(options.is_free_of_overload),
-            has_clock_fault: AtomicBool::new(false),
+            ambiguous_times: Mutex::default(),
+            has_views_of_counter: AtomicBool::new(options.checks_resume_holds),
             is_idle: AtomicBool::new(false),
             is_ddl_suspended: AtomicBool::new(false),
             next_id: AtomicI64::new(1),
@@ -148,9 +153,21 @@ impl Workload {
         self.recorder.expects_no_errors.store(false, Ordering::Relaxed);
     }
 
-    /// Accepts the documented errors of a timeline that is ahead of a wall clock from now on.
-    pub fn record_clock_fault(&self) {
-        self.recorder.has_clock_fault.store(true, Ordering::Relaxed);
+    /// Accepts that the times from the last read on are ambiguous while `outage` runs, and for `duration` after it.
+    pub async fn permit_ambiguous_times<T>(&self, duration: Duration, outage: impl Future<Output = T>) -> T {
+        let get_last_read = || self.recorder.history.lock().list_strict_timestamps().max().unwrap_or(0);
+        let (first_time, started_at) = (get_last_read(), self.get_elapsed());
+        self.recorder.ambiguous_times.lock().push(first_time..=Timestamp::MAX);
+        let result = outage.await;
+        // The outage has taken no time on the timeline.
+        let last_time = get_last_read() + (self.get_elapsed() - started_at + duration).as_millis() as Timestamp;
+        *self.recorder.ambiguous_times.lock().last_mut().expect("it was pushed") = first_time..=last_time;
+        result
+    }
+
+    /// Makes the plain views that are created from now on read another table than `counter`.
+    pub fn release_counter(&self) {
+        self.recorder.has_views_of_counter.store(false, Ordering::Relaxed);
     }
 
     /// Returns whether `relation` is a materialized view that can have several partitions.

@@ -30,6 +30,10 @@ pub struct WorkloadOptions {
     pub retains_stateless_views: bool,
     /// Whether the cluster is never overloaded, so that only a fault can excuse an error other than a conflict.
     pub is_free_of_overload: bool,
+    /// Whether replaced plain views read `counter`. The run then ends only after their holds on it, which take a minute.
+    pub checks_resume_holds: bool,
+    /// Whether the end of the run waits for the checks of unknown outcomes, which must succeed.
+    pub awaits_outcome_checks: bool,
 }
 
 impl WorkloadOptions {
@@ -48,6 +52,8 @@ impl WorkloadOptions {
             retains_errors: true,
             retains_stateless_views: false,
             is_free_of_overload: false,
+            checks_resume_holds: false,
+            awaits_outcome_checks: false,
         }
     }
 

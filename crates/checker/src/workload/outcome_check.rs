@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
+use tokio::time::timeout;
 
 use super::connection::{Connection, Failure};
 use super::session::Session;
@@ -17,6 +18,8 @@ const MAX_CHECKS_PER_SESSION: usize = 2;
 const LIFETIME_MS: usize = 11_000;
 const BYTES_PER_LIFETIME_MS: usize = 5_000;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// An attempt on a connection that a fault has cut takes its whole timeout, and the next one then has as long.
+const FINAL_CHECK_TIMEOUT: Duration = RECOVERY_TIMEOUT.saturating_mul(2);
 
 /// A commit that ended with 40003 or without a response.
 pub struct UnknownCommit {
@@ -27,9 +30,12 @@ pub struct UnknownCommit {
 }
 
 enum Procedure {
-    SameSession(Box<Connection>),
+    /// With the deadline, for another session to continue if this one is lost.
+    SameSession(Box<Connection>, Timestamp),
     AsOfDeadline(Timestamp),
-    TerminateSession { process_id: i64 },
+    TerminateSession {
+        process_id: i64,
+    },
 }
 
 impl Session {
@@ -42,11 +48,20 @@ impl Session {
         };
         let procedure = match parse_deadline(&commit.failure.message) {
             _ if commit.failure.code == Failure::NO_RESPONSE => Procedure::TerminateSession { process_id },
-            Some(_) if self.random.random() => Procedure::SameSession(Box::new(connection)),
+            Some(deadline) if self.random.random() => Procedure::SameSession(Box::new(connection), deadline),
             Some(deadline) => Procedure::AsOfDeadline(deadline),
             None => return self.report_violation(Promise::Atomicity, format!("no deadline in {}", commit.failure)),
         };
         self.outcome_checks.spawn(self.recorder.clone().resolve_outcome(commit, procedure, self.frontend_index + 1));
+    }
+
+    /// Waits for the running checks after the last fault, if the workload requires their success.
+    pub async fn finish_outcome_checks(&mut self) {
+        let join_checks = async { while self.outcome_checks.join_next().await.is_some() {} };
+        if self.recorder.options.awaits_outcome_checks && timeout(FINAL_CHECK_TIMEOUT, join_checks).await.is_err() {
+            let description = format!("a check of an unknown outcome did not succeed within {FINAL_CHECK_TIMEOUT:?}");
+            self.report_violation(Promise::Availability, description);
+        }
     }
 }
 
@@ -55,18 +70,17 @@ fn parse_deadline(message: &str) -> Option<Timestamp> {
 }
 
 impl Recorder {
-    /// Repeats `procedure` until it succeeds or `RECOVERY_TIMEOUT` passes, and records an absent transaction.
+    /// Repeats `procedure` until it succeeds or its session ends, and records an absent transaction.
     async fn resolve_outcome(
         self: Arc<Self>,
         commit: UnknownCommit,
-        procedure: Procedure,
+        mut procedure: Procedure,
         first_frontend_index: usize,
     ) {
         let UnknownCommit { transaction_id, key: Key { table, bucket, .. }, .. } = commit;
         let table = table.get_name();
         let sql = format!("SELECT count(*) FROM {table}_receipts WHERE bucket = {bucket} AND id = {transaction_id}");
-        let expiry = self.get_elapsed() + RECOVERY_TIMEOUT;
-        for frontend_index in (first_frontend_index..).take_while(|_| self.get_elapsed() < expiry) {
+        for frontend_index in first_frontend_index.. {
             match self.count_receipts(&sql, &procedure, frontend_index).await {
                 Ok(0) => {
                     let mut history = self.history.lock();
@@ -75,7 +89,16 @@ impl Recorder {
                     return;
                 }
                 Ok(_) => return,
-                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+                Err(failure) if !failure.is_transient() => {
+                    let description = format!("the check of an unknown outcome, {sql}, failed with {failure}");
+                    return self.report_violation(Promise::Availability, description);
+                }
+                Err(failure) => {
+                    if let (Procedure::SameSession(_, deadline), Failure::NO_RESPONSE) = (&procedure, &*failure.code) {
+                        procedure = Procedure::AsOfDeadline(*deadline);
+                    }
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
             }
         }
     }
@@ -83,7 +106,7 @@ impl Recorder {
     async fn count_receipts(&self, sql: &str, procedure: &Procedure, frontend_index: usize) -> Result<i64, Failure> {
         let connect = || self.frontends.connect(frontend_index, &self.schema, RECOVERY_TIMEOUT);
         match procedure {
-            Procedure::SameSession(connection) => connection.query_integer(sql).await,
+            Procedure::SameSession(connection, _) => connection.query_integer(sql).await,
             Procedure::AsOfDeadline(deadline) => {
                 connect().await?.query_integer(&format!("{sql} AS OF {deadline}")).await
             }

@@ -50,7 +50,7 @@ const READ_SCENARIO: Scenario = Scenario {
         ("CREATE INDEX by_bucket ON {back}.target (bucket)", Marker(3)),
         ("DROP INDEX {back}.by_bucket", Marker(3)),
         ("CREATE SCHEMA {front}; GRANT USAGE ON SCHEMA {front} TO {role}", Marker(3)),
-        // The inputs of a new plain view keep the resume history, and `wait_until_compacted` expects `counter` not to.
+        // The inputs of a replaced plain view keep the resume history, so only runs that outlast it let them read `counter`.
         ("CREATE TABLE {front}.origin (id bigint PRIMARY KEY); INSERT INTO {front}.origin VALUES (0)", Marker(3)),
         ("CREATE {front_view} 4::bigint {front_input}; GRANT SELECT ON {front}.target TO {role}", Marker(4)),
         ("CREATE OR REPLACE {front_view} 5::bigint {front_input}; GRANT SELECT ON {front}.target TO {role}", Marker(5)),
@@ -80,12 +80,13 @@ const WRITE_SCENARIO: Scenario = Scenario {
 };
 
 /// Replaces the placeholders of `template`. The schemas are named after `role`.
-fn expand_template(template: &str, role: &str, cluster: &str) -> String {
+fn expand_template(template: &str, role: &str, cluster: &str, front_table: &str) -> String {
     let placeholders = [
         ("{view}", "MATERIALIZED VIEW {back}.target IN CLUSTER {cluster} AS SELECT id, id * 2 AS bucket,"),
         ("{front_view}", "VIEW {front}.target AS SELECT id, id * 2 AS bucket,"),
         ("{input}", "AS marker FROM counter"),
-        ("{front_input}", "AS marker FROM {front}.origin"),
+        ("{front_input}", "AS marker FROM {front_table}"),
+        ("{front_table}", front_table),
         ("{columns}", "id bigint PRIMARY KEY, marker bigint"),
         ("{grant}", "GRANT ALL ON {back}.target TO {role}"),
         ("{front_grant}", "GRANT USAGE ON SCHEMA {front} TO {role}; GRANT ALL ON {front}.target TO {role}"),
@@ -117,7 +118,9 @@ impl Session {
         // Any failure abandons the names, because a statement with an unknown outcome can take effect late.
         let role = format!("{}_{}", self.recorder.schema, self.allocate_id());
         let cluster = self.recorder.clusters[self.random.random_range(0..2)].clone();
-        let expand = |template| expand_template(template, &role, &cluster);
+        let reads_counter = self.recorder.has_views_of_counter.load(Ordering::Relaxed);
+        let front_table = if reads_counter { "counter" } else { "{front}.origin" };
+        let expand = |template| expand_template(template, &role, &cluster, front_table);
         let run_ddl = async |template| {
             for sql in expand(template).split(';') {
                 connection.execute_sql(sql).await?;

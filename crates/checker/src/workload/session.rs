@@ -13,7 +13,9 @@ use super::connection::{Connection, Failure, ReadScope};
 use super::migrator::MigrationSeries;
 use super::outcome_check::UnknownCommit;
 use super::reader::UNDEFINED_TABLE;
+use super::source_reader::SourceState;
 use super::subscriber::ResumePoint;
+use super::table_alterer::AlterationSeries;
 use crate::gaps::Probe;
 use crate::history::{Promise, Span};
 use crate::model::{BUCKET_COUNT, PARTITION_COUNT, Relation, Table};
@@ -79,6 +81,8 @@ pub enum Activity {
     SourceReader,
     /// Replaces views under their dependents.
     Redefiner,
+    /// Changes the key, a type, the constraints and the owner of a table under a view.
+    TableAlterer,
 }
 
 impl Activity {
@@ -92,7 +96,8 @@ impl Activity {
     }
 
     fn runs_ddl(self) -> bool {
-        matches!(self, Self::SchemaChanger | Self::ViewReplacer | Self::PlanReuser | Self::Migrator | Self::Redefiner)
+        use Activity::*;
+        matches!(self, SchemaChanger | ViewReplacer | PlanReuser | Migrator | Redefiner | TableAlterer)
     }
 }
 
@@ -163,7 +168,7 @@ pub fn list_activities() -> Vec<(Activity, Option<Probe>)> {
     let dashboard =
         InteractiveReader(&[Relation::TotalsCopy, Relation::Totals, Relation::Leaders, Relation::LargeTotals]);
     let others = others.chain([dashboard, Subscriber(Relation::TotalsCopy, 100), RetainedReader, Migrator, Redefiner]);
-    let others = others.chain([SourceReader]);
+    let others = others.chain([SourceReader, TableAlterer]);
     probes.into_iter().map(|(activity, probe)| (activity, Some(probe))).chain(others.map(|item| (item, None))).collect()
 }
 
@@ -176,8 +181,8 @@ pub struct Session {
     pub operation_count: usize,
     /// The first of the ids that only this feed writes.
     pub first_feed_id: Option<i64>,
-    /// The offset of the source at the last read.
-    pub source_offset: i64,
+    pub source: SourceState,
+    pub alteration_series: Option<AlterationSeries>,
     pub resume_point: Option<ResumePoint>,
     /// The previous and the current series of a migrator.
     pub migration_series: Vec<MigrationSeries>,
@@ -198,7 +203,8 @@ impl Session {
             frontend_index: index,
             operation_count: 0,
             first_feed_id: None,
-            source_offset: 0,
+            source: SourceState::default(),
+            alteration_series: None,
             resume_point: None,
             redefinition_series: None,
             migration_series: Vec::new(),
@@ -224,6 +230,7 @@ impl Session {
             }
             self.frontend_index += 1;
         }
+        self.finish_outcome_checks().await;
     }
 
     pub async fn connect_frontend(&self, index: usize) -> Result<Connection, Failure> {
@@ -297,6 +304,7 @@ impl Session {
             Activity::SchemaChanger => self.change_schema(connection).await,
             Activity::ViewReplacer => self.replace_view(connection).await,
             Activity::Redefiner => self.redefine_and_read_history(connection).await,
+            Activity::TableAlterer => self.alter_table(connection).await,
             Activity::Migrator => self.migrate_and_read_history(connection).await,
             Activity::SourceReader => {
                 self.check_source(connection, self.recorder.is_idle.load(Ordering::Relaxed)).await
@@ -321,10 +329,7 @@ impl Session {
 
     /// Counts `failure`, and reports it if the promises exclude it.
     pub async fn handle_failure(&self, failure: Failure, activity: Activity) {
-        // Connection, rollback, resource, operator and I/O classes, and compaction.
-        let is_documented = ["08", "40", "53", "57", "58", "72000", Failure::NO_RESPONSE]
-            .iter()
-            .any(|prefix| failure.code.starts_with(prefix));
+        let is_documented = failure.is_transient() || failure.code == "72000";
         let reads_past_times = matches!(activity, Activity::HistoricalReader | Activity::CopySubscriber(_));
         if failure.code == UNDEFINED_TABLE {
             self.report_violation(Promise::Durability, format!("an acknowledged CREATE is not visible: {failure}"));

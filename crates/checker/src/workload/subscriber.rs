@@ -4,10 +4,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
 use super::connection::{Connection, Failure, parse_integers};
 use super::session::Session;
-use crate::history::{Event, Promise, ReadMode, Subscription, SubscriptionError};
+use crate::history::{Event, Promise, Subscription, SubscriptionError};
 use crate::model::{DivisionByZero, Query, Relation, Timestamp};
 
 /// A subscribed collection keeps 60 s of history. The margin covers the lag of the last progress row.
@@ -18,6 +19,8 @@ const SNAPSHOT_PROBABILITY: f64 = 0.1;
 const MAX_RESUME_DELAY_MS: u64 = 600;
 /// Less than an election timeout, and more than the longest tick.
 const MIN_OUTAGE_MS: Timestamp = 100;
+/// Most subscriptions keep the default. The longest interval spans several cuts.
+const PROGRESS_INTERVALS: [Option<&str>; 8] = [None, None, None, None, None, None, Some("1ms"), Some("100ms")];
 
 /// The last progress row of a subscriber.
 #[derive(Clone, Debug)]
@@ -42,12 +45,17 @@ impl Session {
         let uses_progress = Relation::FALLIBLE.contains(&relation) || self.random.random();
         let point = self.resume_point.as_ref();
         let resumed_at = point.map(|point| if uses_progress { point.progress } else { point.previous_timestamp });
+        // The subscribers without a `fetch_limit` measure the gaps between progress rows.
+        let progress = match PROGRESS_INTERVALS.choose(&mut self.random).filter(|_| fetch_limit < usize::MAX) {
+            Some(Some(interval)) => format!("RESUME TOKEN, PROGRESS INTERVAL = '{interval}'"),
+            _ => "RESUME TOKEN".into(),
+        };
         let options = match point.zip(resumed_at) {
             Some((point, _)) if uses_progress && self.random.random() => {
-                format!("WITH (RESUME TOKEN, RESUME AFTER = '{}')", point.token)
+                format!("WITH ({progress}, RESUME AFTER = '{}')", point.token)
             }
-            Some((_, progress)) => format!("WITH (SNAPSHOT = false, RESUME TOKEN) AS OF {progress} - 1"),
-            None => "WITH (RESUME TOKEN)".into(),
+            Some((_, position)) => format!("WITH (SNAPSHOT = false, {progress}) AS OF {position} - 1"),
+            None => format!("WITH ({progress})"),
         };
         let statement = format!("SUBSCRIBE {source} {options}");
         let query = Query::for_relation(relation);
@@ -67,8 +75,10 @@ impl Session {
             && Relation::TEMPORAL.contains(&relation)
             && resumed_at.is_some_and(|progress| self.is_in_outage(progress - 1));
         // The resume point stays, so a later attempt continues from its token.
-        let may_be_ambiguous =
-            !statement.contains("RESUME AFTER") && self.recorder.has_clock_fault.load(Ordering::Relaxed);
+        let may_be_ambiguous = !statement.contains("RESUME AFTER")
+            && resumed_at.is_some_and(|progress| {
+                self.recorder.ambiguous_times.lock().iter().any(|times| times.contains(&(progress - 1)))
+            });
         match &result {
             Err(failure) if may_be_ambiguous && failure.code == "72000" && failure.message.contains("is ambiguous") => {
             }
@@ -98,8 +108,7 @@ impl Session {
     /// Returns whether there has been a fault, and no session has read at a cut close to `timestamp`.
     fn is_in_outage(&self, timestamp: Timestamp) -> bool {
         let history = self.recorder.history.lock();
-        let strict_reads = history.snapshots.iter().filter(|snapshot| snapshot.mode == ReadMode::Strict);
-        let cuts = strict_reads.map(|snapshot| snapshot.timestamp);
+        let cuts = history.list_strict_timestamps();
         let previous_cut = cuts.clone().filter(|cut| *cut <= timestamp).max().unwrap_or(0);
         let next_cut = cuts.filter(|cut| *cut >= timestamp).min().unwrap_or(Timestamp::MAX);
         !self.recorder.expects_no_errors.load(Ordering::Relaxed) && next_cut - previous_cut >= MIN_OUTAGE_MS

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 
@@ -41,12 +41,15 @@ impl Injector<'_> {
             let earlier = if is_first_statement { None } else { Some(connection.query_integer(TABLE_SQL).await?) };
             let sql = format!("SELECT (TABLE {view}), ({TABLE_SQL}), mz_now(); COMMIT");
             let [actual, expected, timestamp] = *connection.query_integers(&sql).await?.first().context("no row")?;
-            ensure!(
-                actual == expected && expected >= acknowledged && earlier.is_none_or(|earlier| earlier == expected),
-                "{view} has {actual} at {timestamp} and its table {expected}, after {earlier:?} and {acknowledged} commits"
-            );
+            if actual != expected || expected < acknowledged || earlier.is_some_and(|earlier| earlier != expected) {
+                return self.report_wrong_answer(format!(
+                    "{view} has {actual} at {timestamp} and its table {expected}, after {earlier:?} and {acknowledged} commits"
+                ));
+            }
             let sql = format!("SELECT (TABLE {view}) - ({TABLE_SQL}) AS OF {}", timestamp - SKIPPED_TIME_AGE_MS);
-            ensure!(read_count == 0 || connection.query_integer(&sql).await? == 0, "{sql} is not 0");
+            if read_count > 0 && connection.query_integer(&sql).await? != 0 {
+                return self.report_wrong_answer(format!("{sql} is not 0"));
+            }
             read_count += usize::from(connection.query_integer(UPPER_SQL).await? <= timestamp);
             sleep(WRITE_PAUSE).await;
         }

@@ -2,6 +2,7 @@
 
 mod burst;
 mod coordinators;
+mod cursor;
 mod exclusion;
 mod fork;
 mod history;
@@ -276,6 +277,7 @@ impl Injector<'_> {
             FaultKind::KillAllServingWorkers => self.restart_serving_workers(None).await?,
             FaultKind::QuorumPartition => self.partition_coordinators().await,
             FaultKind::ScarceMemory => self.fill_memory().await?,
+            FaultKind::InterruptedCursor => self.interrupt_cursor().await?,
             FaultKind::PausedCommit => self.pause_before_commit().await?,
             FaultKind::StalledPublication => self.stall_publication().await,
             FaultKind::RestartWithoutPeer => self.restart_without_peer(false).await?,
@@ -292,6 +294,12 @@ impl Injector<'_> {
             FaultKind::QuorumLoss => self.stop_other_coordinators().await?,
         }
         Ok(())
+    }
+
+    /// Records a wrong answer, and ends the fault. An error alone would count as a loss of availability.
+    fn report_wrong_answer(&self, description: String) -> anyhow::Result<()> {
+        self.workload.report_violation(Promise::Recomputation, description);
+        anyhow::bail!("the fault has ended at a wrong answer")
     }
 
     /// Afterwards, the bytes that were held back either arrive or are lost with their connections.

@@ -3,7 +3,8 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
+use futures::TryFutureExt;
 use futures::future::{LocalBoxFuture, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,10 +23,11 @@ pub(super) const EXPENSIVE_JOIN: &str =
 /// The pause of each writer. It keeps the overload to a few times the capacity.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(150);
 const NORMAL_PAUSE: Duration = Duration::from_secs(1);
-/// After this long, writers that exceed the capacity by a tenth have built a backlog of [`MAX_VIEW_DELAY`].
-const OVERLOAD_DURATION: Duration = Duration::from_secs(20);
-/// A limit starts above a delay of 12 intervals between cuts, which is at most 1.5 s. The rest is for the read.
-const MAX_VIEW_DELAY: Duration = Duration::from_secs(2);
+/// Writers that exceed the capacity by half build a backlog of 2 s in this time, and a limit starts below 1.5 s.
+const ESCALATION_INTERVAL: Duration = Duration::from_secs(4);
+/// One commit of this size per cut is several times the capacity, at the longest tick.
+const MAX_BATCH_ROW_COUNT: i64 = 8;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// An unused limit ends 2 s after its backlog.
 const LIMIT_END_TIMEOUT: Duration = Duration::from_secs(15);
 const THROTTLES_SQL: &str = "SELECT count(*) FROM tidemark.throttles WHERE name = 'overloaded'";
@@ -46,73 +48,79 @@ impl Injector<'_> {
         }
     }
 
-    /// Returns once a limit has drained the backlog, or the views keep up with `commit_count` after [`OVERLOAD_DURATION`].
+    /// Doubles `batch_row_count` until a limit starts, and returns once a limit has drained the backlog of both views.
     ///
-    /// The first does not occur in every configuration. Pacing or `--max-uncut-bytes` can keep the writers below the
-    /// capacity without a limit, and at a long `--tick` a limit tolerates a greater backlog.
-    async fn wait_for_bounded_backlog(&self, commit_count: &Cell<i64>) -> anyhow::Result<i64> {
-        let drained_sql = format!("{THROTTLES_SQL} AND duration_ms > 2000 AND backlog_rows < {}", WRITER_COUNT / 4);
-        let wait_for_current_views = async || {
-            sleep(OVERLOAD_DURATION).await;
-            let sql = "SELECT least(a.count, b.count) FROM overloaded_first a, overloaded_second b";
-            loop {
-                let expected = commit_count.get();
-                if let Ok(result) = timeout(MAX_VIEW_DELAY, self.query_until(sql, |count| count >= expected)).await {
-                    return result;
-                }
+    /// With single rows, pacing or `--max-uncut-bytes` can keep the writers below the capacity.
+    async fn wait_for_drained_backlog(&self, batch_row_count: &Cell<i64>) -> anyhow::Result<()> {
+        let mut escalation = Instant::now() + ESCALATION_INTERVAL;
+        let connection = self.workload.connect(0, RECOVERY_TIMEOUT).await?;
+        loop {
+            let max_backlog = batch_row_count.get() * WRITER_COUNT as i64 / 4;
+            let drained_sql = format!("{THROTTLES_SQL} AND duration_ms > 2000 AND backlog_rows < {max_backlog}");
+            if connection.query_integer(&drained_sql).await? == 2 {
+                return Ok(());
             }
-        };
-        tokio::select! {
-            biased;
-            result = self.query_until(&drained_sql, |count| count == 2) => result,
-            result = wait_for_current_views() => result,
+            if connection.query_integer(THROTTLES_SQL).await? > 0 {
+                escalation = Instant::now() + ESCALATION_INTERVAL;
+            } else if Instant::now() >= escalation {
+                batch_row_count.set(MAX_BATCH_ROW_COUNT.min(2 * batch_row_count.get()));
+                escalation += ESCALATION_INTERVAL;
+            }
+            sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Checks that the backlog is bounded while the writers continue, that every write commits exactly once, and that the
+    /// Checks that a limit drains the backlog while the writers continue, that every write commits exactly once, and that the
     /// limit ends under a light load.
     pub(super) async fn overload_views(&self) -> anyhow::Result<()> {
         let connection = &self.workload.connect(0, RECOVERY_TIMEOUT).await?;
-        connection.execute_sql("CREATE TABLE overloaded (cost int)").await?;
+        // Without the `id`, the equal rows of a cut would be one change with the cost of one row.
+        connection.execute_sql("CREATE TABLE overloaded (id bigint, cost int)").await?;
         for name in ["overloaded_first", "overloaded_second"] {
             let sql = format!(
                 "CREATE MATERIALIZED VIEW {name} IN CLUSTER {} WITH (PARTITIONS = 1) AS \
-                 SELECT count(*) FROM overloaded, {EXPENSIVE_JOIN}",
+                 SELECT count(id) FROM overloaded, {EXPENSIVE_JOIN}",
                 choose_clusters(connection).await?[1]
             );
             connection.execute_sql(&sql).await?;
             connection.query_integer(&format!("TABLE {name}")).await?;
         }
         let cost = self.calibrate_cost().await?;
-        let (is_stopped, commit_count) = (&Cell::new(false), &Cell::new(0));
+        let (is_stopped, written_count, batch_row_count) = (&Cell::new(false), &Cell::new(0), &Cell::new(1));
+        let next_id = &Cell::new(0);
         let write_rows = async |index, cost, pause| {
             let connection = self.workload.connect(index, RECOVERY_TIMEOUT).await?;
             while !is_stopped.get() {
-                connection.execute_sql(&format!("INSERT INTO overloaded VALUES ({cost})")).await?;
-                commit_count.set(commit_count.get() + 1);
+                let format_row = |_| format!("({}, {cost})", next_id.replace(next_id.get() + 1));
+                let rows = Vec::from_iter((0..batch_row_count.get()).map(format_row));
+                connection.execute_sql(&format!("INSERT INTO overloaded VALUES {}", rows.join(", "))).await?;
+                written_count.set(written_count.get() + rows.len() as i64);
                 sleep(pause).await;
             }
             anyhow::Ok(())
         };
-        let stop_after = async |condition: LocalBoxFuture<'_, anyhow::Result<i64>>, max_wait, failure| {
+        let stop_after = async |condition: LocalBoxFuture<'_, anyhow::Result<()>>, max_wait, failure| {
             let result = timeout(max_wait, condition).await;
             is_stopped.set(true);
             result.context(failure)?
         };
         let writers = try_join_all((0..WRITER_COUNT).map(|index| write_rows(index, cost, OVERLOAD_PAUSE)));
-        let bounded_backlog = Box::pin(self.wait_for_bounded_backlog(commit_count));
+        let bounded_backlog = Box::pin(self.wait_for_drained_backlog(batch_row_count));
         tokio::try_join!(
             writers,
             stop_after(bounded_backlog, RECOVERY_TIMEOUT, "no limit drains the backlog of overloaded views")
         )?;
         is_stopped.set(false);
-        let limit_end = Box::pin(self.query_until(THROTTLES_SQL, |count| count == 0));
+        batch_row_count.set(1);
+        let limit_end = Box::pin(self.query_until(THROTTLES_SQL, |count| count == 0).map_ok(drop));
         tokio::try_join!(
             write_rows(0, 0, NORMAL_PAUSE),
             stop_after(limit_end, LIMIT_END_TIMEOUT, "a limit outlasts its overload")
         )?;
         let row_count = connection.query_integer("TABLE overloaded_first").await?;
-        ensure!(row_count == commit_count.get(), "{} throttled commits wrote {row_count} rows", commit_count.get());
+        if row_count != written_count.get() {
+            return self.report_wrong_answer(format!("throttled commits of {written_count:?} rows wrote {row_count}"));
+        }
         Ok(connection.execute_sql("DROP TABLE overloaded CASCADE").await?)
     }
 }

@@ -73,12 +73,15 @@ impl Injector<'_> {
             self.wait_until_members_rejoined().await?;
             let metrics = fetch_page(&*self.cluster.platform, address, "/metrics").await?;
             // The views of that cluster have one replica, so their zones are always indispensable.
-            let mut lines = metrics.lines().filter(|line| !line.contains("group=\"cluster-unreplicated\""));
-            let alert = lines.find(|line| line.starts_with("tidemark_indispensable_zone"));
-            if alert.is_none() && metrics.contains("tidemark_node_up") {
+            let is_expected = |alert: &&str| alert.contains("group=\"cluster-unreplicated\"");
+            let alerts = Vec::from_iter(metrics.lines().filter(|line| line.starts_with("tidemark_indispensable_zone")));
+            if !alerts.is_empty() && alerts.iter().all(is_expected) {
                 return Ok(());
             }
-            ensure!(started_at.elapsed() < RECOVERY_TIMEOUT, "a zone is still indispensable: {alert:?}");
+            ensure!(
+                started_at.elapsed() < RECOVERY_TIMEOUT,
+                "the indispensable zones are {alerts:?}, expected those of the unreplicated cluster"
+            );
             sleep(FAILOVER_WAIT / 4).await;
         }
     }
