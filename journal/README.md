@@ -25,6 +25,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Coordinator membership](decisions/coordinator-membership.md)
 - [One rule for copies, and which read paths stay](decisions/copy-selection.md)
 - [The cores of the main job](decisions/cores-of-the-main-job.md)
+- [The cost of the correctness fixes](decisions/cost-of-the-correctness-fixes.md)
 - [The cost of the fixes for data loss](decisions/cost-of-the-loss-fixes.md)
 - [The CPU time per change](decisions/cost-per-change.md)
 - [The frontend's cost per read](decisions/cost-per-read.md)
@@ -138,6 +139,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [A view's error is part of its state](decisions/view-errors.md)
 - [Partition counts and placement](decisions/view-placement.md)
 - [Scheduling the views of one worker](decisions/view-scheduling.md)
+- [Where the time goes](decisions/where-the-time-goes.md)
 - [Numerics beyond 38 digits](decisions/wide-numerics.md)
 - [The wire loop, pipelines and plan sharing](decisions/wire-protocol.md)
 - [No publication without a majority of the witnesses](decisions/witness-quorum.md)
