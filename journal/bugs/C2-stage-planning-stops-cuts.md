@@ -70,7 +70,7 @@ coordinator can miss the second for a small view too.
 
 Neither of those two ways was needed. The limit of 1 s came from the deadline of the DDL, so the client now polls `PlanStages` before it chooses one. Nothing is prepared or
 locked meanwhile. The leader keeps the view in progress across polls, and renews the finished ones. The wait ends after 20 s or 8 MiB of stages, which the manual states
-as a limit: without one, two transactions could displace each other's results forever. The test is `a_large_view_starts_with_its_partitions_behind_views_that_take_long_to_plan`.
+as a limit: without one, two transactions could displace each other's results forever. The test is `a_large_and_a_small_view_start_with_their_partitions_behind_views_that_take_long_to_plan`.
 
 On a debug build at a load average of 160, a transaction of 8 views with 4,900 conditions each started with its partitions, and did not before. One of 21 such views still did not.
 

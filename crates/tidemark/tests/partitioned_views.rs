@@ -297,16 +297,16 @@ async fn retained_history_spans_generations() {
 }
 
 #[tokio::test]
-async fn a_large_view_starts_with_its_partitions_behind_views_that_take_long_to_plan() {
+async fn a_large_and_a_small_view_start_with_their_partitions_behind_views_that_take_long_to_plan() {
     let (cluster, client) = start_cluster(&[]).await;
     let conditions = Vec::from_iter((0..4_900).map(|offset| format!("weight + {offset} <> id"))).join(" AND ");
     query_rows(&client, "TRUNCATE scans").await;
     query_rows(&client, "BEGIN").await;
-    for index in 0..8 {
+    for (index, conditions) in std::iter::repeat_n(conditions.as_str(), 8).chain(["true"]).enumerate() {
         let query = format!("SELECT weight, count(*) FROM scans WHERE {conditions} AND id <> {index} GROUP BY weight");
         query_rows(&client, &format!("CREATE MATERIALIZED VIEW loads_{index} WITH (PARTITIONS = 2) AS {query}")).await;
     }
     query_rows(&client, "COMMIT").await;
-    assert_eq!(query_integer(&client, "SELECT count(*) FROM tidemark.placements WHERE name LIKE 'loads%'").await, 16);
+    assert_eq!(query_integer(&client, "SELECT count(*) FROM tidemark.placements WHERE name LIKE 'loads%'").await, 18);
     assert_eq!(cluster.get_node("coordinator-0").fetch_metric("tidemark_view_repartitionings_total").await, 0.0);
 }

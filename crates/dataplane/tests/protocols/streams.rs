@@ -431,6 +431,35 @@ async fn a_large_timestamp_is_sent_in_chunks_within_the_credit() {
     assert!(estimates.iter().all(|estimate| (estimate - received_bytes).abs() < received_bytes / 10), "{estimates:?}");
 }
 
+/// A client leaves a replica whose next message takes long to arrive, and begins again on the next one.
+#[tokio::test]
+async fn a_snapshot_whose_expression_enlarges_its_rows_has_no_large_message() {
+    const ROW_COUNT: i64 = 600;
+    let deployment = Deployment::start().await;
+    let worker = deployment.start_worker(1).await;
+    let partition = deployment.create_view("a", &[1]);
+    let _hosted = load_partition(&worker, partition, ROW_COUNT);
+    let (sender, mut receiver) = open_raw_streams(&deployment, partition, 0..0).await;
+    let request = StreamRequest::Open {
+        id: 0,
+        source: build_expanding_source(partition, 40_000),
+        start: StreamStart::Snapshot { as_of: AS_OF },
+        credit_bytes: WINDOW_BYTES,
+        max_message_bytes: usize::MAX,
+        is_serving: true,
+    };
+    sender.send(&request).unwrap();
+    let mut row_count = 0;
+    while row_count < ROW_COUNT {
+        let response = run_with_timeout(receiver.receive()).await.unwrap();
+        let StreamResponse::SnapshotChunk { batch, .. } = response else { continue };
+        let credit_bytes = measure_credit_bytes(std::slice::from_ref(&batch));
+        assert!(credit_bytes < 2 << 20, "a message has {credit_bytes} bytes");
+        row_count += batch.rows.len() as i64;
+        sender.send(&StreamRequest::Grant { id: 0, credit_bytes }).unwrap();
+    }
+}
+
 /// The replicas have the rows in different orders. The streams are not read at first, so they stop inside the timestamp.
 #[tokio::test]
 async fn streams_that_stop_inside_a_timestamp_are_exact_on_the_same_or_another_replica() {

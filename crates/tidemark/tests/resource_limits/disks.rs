@@ -114,6 +114,22 @@ async fn a_log_takes_a_checkpoint_before_it_fills_its_disk() {
 
 #[tokio::test]
 #[ignore = "needs user namespaces"]
+async fn a_coordinator_commits_cuts_while_its_disk_has_over_half_of_the_reserve() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let (_cluster, client, mount_point) = start_with_mount("coordinator-0", 40, &["--ingest-workers=1"]).await;
+    let free_bytes = tidemark_runtime::fs::measure_free_bytes(&mount_point).unwrap();
+    std::fs::write(mount_point.join("filler"), vec![1; free_bytes as usize - (7 << 20)]).unwrap();
+    query_rows(&client, "SET statement_timeout = '60s'").await;
+    for id in 0..20 {
+        query_rows(&client, &format!("INSERT INTO pages VALUES ({id}, '')")).await;
+    }
+    unmount_disk(&mount_point);
+}
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
 async fn a_replica_on_a_full_disk_deletes_the_segments_below_its_checkpoint() {
     if !enter_mount_namespace() {
         return;
