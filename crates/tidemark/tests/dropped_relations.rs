@@ -153,44 +153,48 @@ async fn a_repeated_first_read_keeps_the_access_mode_of_its_savepoint() {
 }
 
 #[tokio::test]
-async fn a_statement_that_waits_across_a_replacement_commits_nothing_of_the_old_definition() {
+async fn a_statement_that_waits_across_a_replacement_commits_nothing_of_the_old_definitions() {
+    const QUERY: &str = "SELECT rate + amount + count FROM tariff, surcharge, lane_count";
     let flags = ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=2", "--workers-per-cluster=1"];
     let cluster = TestCluster::start(&flags);
     let (operator, worker) = (cluster.connect(0).await, cluster.get_node("compute-0"));
-    let clusters =
-        query_rows(&operator, "SELECT cluster FROM tidemark.nodes WHERE role = 'compute' ORDER BY name").await;
-    let format_view = |index: usize, rate| {
-        let options = format!("IN CLUSTER \"{}\"", clusters[index]);
-        format!("CREATE OR REPLACE MATERIALIZED VIEW tariff {options} AS SELECT count(*) + {rate} AS rate FROM lanes")
+    // A replacement needs the view's old rows, so the statements wait for another view, on the other worker.
+    let format_views = |rate| {
+        format!(
+            "CREATE OR REPLACE MATERIALIZED VIEW tariff IN CLUSTER cluster_1 AS SELECT count(*) + {rate} AS rate FROM lanes;
+             CREATE OR REPLACE VIEW surcharge AS SELECT {rate} AS amount"
+        )
     };
-    query_rows(&operator, "CREATE TABLE lanes (id int); CREATE TABLE quotes (amount int)").await;
-    query_rows(&operator, &format_view(0, 10)).await;
-    query_rows(&operator, "TABLE tariff").await;
+    query_rows(&operator, "CREATE TABLE lanes (id int); CREATE TABLE quotes (price int)").await;
+    query_rows(&operator, "CREATE MATERIALIZED VIEW lane_count IN CLUSTER cluster_0 AS SELECT count(*) FROM lanes")
+        .await;
+    query_rows(&operator, &format_views(10)).await;
+    assert_eq!(query_integer(&operator, QUERY).await, 20);
     worker.send_signal(libc::SIGSTOP);
     query_rows(&operator, "INSERT INTO lanes VALUES (1)").await;
-    let write_rate = async {
-        let sql = "INSERT INTO quotes SELECT rate FROM tariff RETURNING amount";
-        assert_eq!(query_integer(&cluster.connect(0).await, sql).await, 21);
+    let write_price = async {
+        let sql = format!("INSERT INTO quotes {QUERY} RETURNING price");
+        assert_eq!(query_integer(&cluster.connect(0).await, &sql).await, 42);
     };
-    let read_and_write_rate = async {
+    let read_and_write_price = async {
         let client = cluster.connect(0).await;
         query_rows(&client, "BEGIN; SAVEPOINT outer_block; SET TRANSACTION READ ONLY; SAVEPOINT inner_block").await;
-        let rate = query_integer(&client, "SELECT rate FROM tariff").await;
+        let price = query_integer(&client, QUERY).await;
         assert_eq!(query_error(&client, "INSERT INTO quotes VALUES (0)").await.0, "25006");
         query_rows(&client, "ROLLBACK TO inner_block").await;
         assert_eq!(query_rows(&client, "SHOW transaction_read_only").await, ["on"]);
-        // The read may keep its timestamp, at which the old definition is right. Its transaction then cannot write.
-        let sql = format!("ROLLBACK TO outer_block; INSERT INTO quotes VALUES ({rate}); COMMIT");
+        // The read may keep its timestamp, at which the old definitions are right. Its transaction then cannot write.
+        let sql = format!("ROLLBACK TO outer_block; INSERT INTO quotes VALUES ({price}); COMMIT");
         let state = client.batch_execute(&sql).await.err().map(|error| error.code().unwrap().code().to_owned());
-        assert!(matches!((rate, state.as_deref()), (11, Some("40001")) | (21, None)), "{rate}, {state:?}");
-        rate
+        assert!(matches!((price, state.as_deref()), (22, Some("40001")) | (42, None)), "{price}, {state:?}");
+        price
     };
-    let replace_view = async {
+    let replace_views = async {
         let count_waiting = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND pid <> pg_backend_pid()";
         crate::common::wait_until_rows(&operator, count_waiting, &["2"]).await;
-        query_rows(&operator, &format_view(1, 20)).await;
+        query_rows(&operator, &format_views(20)).await;
         worker.send_signal(libc::SIGCONT);
     };
-    let ((), rate, ()) = tokio::join!(write_rate, read_and_write_rate, replace_view);
-    assert_eq!(query_rows(&operator, "TABLE quotes").await, vec!["21"; 1 + usize::from(rate == 21)]);
+    let ((), price, ()) = tokio::join!(write_price, read_and_write_price, replace_views);
+    assert_eq!(query_rows(&operator, "TABLE quotes").await, vec!["42"; 1 + usize::from(price == 42)]);
 }

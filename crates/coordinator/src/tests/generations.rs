@@ -152,20 +152,29 @@ fn the_hot_key_of_a_skewed_view_gives_one_new_generation() {
 
 #[test]
 fn workers_with_equally_many_views_even_out_their_measured_load_and_keep_chains() {
-    let (mut harness, _) = start_with_views(2, &["busy_a", "idle_a", "busy_b", "idle_b", "busy_c", "idle_c"]);
-    harness.execute_ddl("CREATE MATERIALIZED VIEW reader AS TABLE busy_c");
-    let get_worker = |harness: &Harness, view| harness.get_layout(view).get_current().replicas.concat();
-    assert!(
-        ["busy_a", "busy_b", "busy_c"].iter().all(|view| get_worker(&harness, view) == get_worker(&harness, "reader"))
-    );
-    let measure = |view: &str, id, _| build_load(id, if view.starts_with("busy") { 190 } else { 1 });
-    harness.worker_millicores = Some(1000);
-    harness.run_with_loads(50_000, measure);
-    assert_ne!(get_worker(&harness, "busy_a"), get_worker(&harness, "busy_b"));
-    assert_eq!(get_worker(&harness, "busy_c"), get_worker(&harness, "reader"));
-    let version = harness.state.metadata.version;
-    harness.run_with_loads(5_000, measure);
-    assert_eq!(harness.state.metadata.version, version);
+    const BURST_MS: u64 = 10_000;
+    // The utilization is a moving average over 20 s. It reaches 50 % after 14 s at 100 %, and after 42 s at 57 %.
+    for (max_millicores, duration_ms) in [(570, 16_000), (1000, 44_000)] {
+        let (mut harness, _) = start_with_views(2, &["busy_a", "idle_a", "busy_b", "idle_b", "busy_c", "idle_c"]);
+        harness.execute_ddl("CREATE MATERIALIZED VIEW reader AS TABLE busy_c");
+        let get_worker = |harness: &Harness, view| harness.get_layout(view).get_current().replicas.concat();
+        assert!(
+            ["busy_a", "busy_b", "busy_c"]
+                .iter()
+                .all(|view| get_worker(&harness, view) == get_worker(&harness, "reader"))
+        );
+        let measure = |view: &str, id, _| build_load(id, if view.starts_with("busy") { 190 } else { 1 });
+        harness.worker_millicores = Some(max_millicores);
+        let version = harness.state.metadata.version;
+        harness.run_with_loads(BURST_MS, measure);
+        assert_eq!(harness.state.metadata.version, version);
+        harness.run_with_loads(duration_ms - BURST_MS, measure);
+        assert_ne!(get_worker(&harness, "busy_a"), get_worker(&harness, "busy_b"));
+        assert_eq!(get_worker(&harness, "busy_c"), get_worker(&harness, "reader"));
+        let version = harness.state.metadata.version;
+        harness.run_with_loads(5_000, measure);
+        assert_eq!(harness.state.metadata.version, version);
+    }
 }
 
 #[test]
@@ -175,7 +184,7 @@ fn many_small_views_leave_busy_workers_and_noise_then_moves_none() {
     // Every tenth view is on the same worker.
     let compute_cost = |id: PartitionId| 10 + 3 * (id.collection.0 % 10) + id.collection.0 % 7;
     harness.worker_millicores = Some(550);
-    harness.run_with_loads(60_000, |_, id, _| build_load(id, compute_cost(id)));
+    harness.run_with_loads(38_000, |_, id, _| build_load(id, compute_cost(id)));
     let sum_costs = |node: &NodeId| -> u32 {
         let partitions = harness.state.metadata.list_view_partitions().filter(|(_, nodes)| nodes.contains(node));
         partitions.map(|(id, _)| compute_cost(id)).sum()
