@@ -85,7 +85,7 @@ In MiB, from one to four runs with the thread counts of 32 cores:
 | `Migrator` | 20 to 200 ms on real processes again, and at most three times that in the simulator. |
 | `OverloadedViews` | A limit must start and drain the backlog in every configuration. See below. |
 | C291 | `a_snapshot_whose_expression_enlarges_its_rows_has_no_large_message`. Without the fix, it receives a message of 20 MB. |
-| C200 | `a_coordinator_commits_cuts_while_its_disk_has_over_half_of_the_reserve` covers the fix. The limit that remains is still open. |
+| C200 | `a_coordinator_commits_cuts_while_its_disk_has_over_half_of_the_reserve` covers the fix. With 3 MiB free in place of 7, it stops at the sixth comment. The limit that remains is still open. |
 | A waiting first statement | `a_statement_that_waits_across_a_replacement_commits_nothing_of_the_old_definitions`. Its first version stopped the only worker of the replaced view, and hung: a replacement waits for the old rows while that worker is down. That is intended, and the manual now says so. |
 | A small view's partitions | `a_large_and_a_small_view_start_with_their_partitions_behind_views_that_take_long_to_plan` |
 | The times of balancing | They follow from the moving average over 20 s, which keeps bursts from moving views. The tests allow 44 s and 38 s in place of 50 s and 60 s. A saturated worker must be relieved within 16 s, and nothing may move within 10 s. |

@@ -122,7 +122,9 @@ async fn a_coordinator_commits_cuts_while_its_disk_has_over_half_of_the_reserve(
     let free_bytes = tidemark_runtime::fs::measure_free_bytes(&mount_point).unwrap();
     std::fs::write(mount_point.join("filler"), vec![1; free_bytes as usize - (7 << 20)]).unwrap();
     query_rows(&client, "SET statement_timeout = '60s'").await;
-    for id in 0..20 {
+    // Only writes beyond the log's padding of 256 KiB need free space.
+    for id in 0..10 {
+        query_rows(&client, &format!("COMMENT ON TABLE pages IS '{}'", id.to_string().repeat(40_000))).await;
         query_rows(&client, &format!("INSERT INTO pages VALUES ({id}, '')")).await;
     }
     unmount_disk(&mount_point);
