@@ -183,9 +183,7 @@ impl Catalog {
 
     /// Returns error 40001 if the missing item `id` is a table that another one has superseded. A retry then finds that.
     pub(crate) fn find_superseded_error(&self, id: CollectionId) -> Option<SqlError> {
-        let is_successor = |item: &&Arc<Item>| {
-            item.as_table().is_some() && item.inherited_ordinal.is_some_and(|ordinal| ordinal + item.id_offset == id.0)
-        };
+        let is_successor = |item: &&Arc<Item>| item.as_table().is_some() && item.id != id && item.get_first_id() == id;
         let successor = self.list_items().find(is_successor)?;
         Some(build_concurrent_ddl_error(format_args!("table {} got a primary key", successor.name)))
     }

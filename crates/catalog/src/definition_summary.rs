@@ -4,7 +4,8 @@
 //!
 //! A view's rows of an earlier time are readable only while its owner may select from the relations that they came from. For
 //! a dropped relation, the privileges at its drop decide. So [`DefinitionSummary::inputs`] has every existing relation that an
-//! earlier definition read, and exactly those dropped ones that the owner could not read then.
+//! earlier definition read, and exactly those dropped ones that the owner could not read then. A relation that has taken over
+//! the ordinal and the grants of another one, as after `ADD PRIMARY KEY`, counts as the same.
 
 use std::collections::BinaryHeap;
 
@@ -98,9 +99,19 @@ impl Item {
 
     /// Returns whether the owner of this view could select from its former `input` when that was dropped, as far as the rows
     /// of `timestamp` depend on it. Returns `None` if that is unknown.
-    pub(crate) fn could_read_dropped_input(&self, input: CollectionId, timestamp: Timestamp) -> Option<bool> {
+    pub(crate) fn could_read_dropped_input(&self, input: &Self, timestamp: Timestamp) -> Option<bool> {
         let summary = self.get_summary().filter(|summary| summary.since <= timestamp)?;
-        Some(summary.inputs.get(&input).is_none_or(|until| *until <= timestamp))
+        Some(
+            [input.id, input.get_first_id()]
+                .iter()
+                .filter_map(|id| summary.inputs.get(id))
+                .all(|until| *until <= timestamp),
+        )
+    }
+
+    /// Returns the identifier of the first relation that had the ordinal of this one.
+    pub(crate) fn get_first_id(&self) -> CollectionId {
+        self.inherited_ordinal.map_or(self.id, |ordinal| CollectionId(ordinal + self.id_offset))
     }
 
     /// Returns whether the current or an earlier definition of this view names the existing relation `id`.
@@ -208,6 +219,8 @@ impl Catalog {
 
     /// Removes those of the `dropped` items from the summaries that the views' owners could read in `previous`.
     fn settle_dropped_inputs(&mut self, previous: &Self, dropped: &BTreeMap<CollectionId, &Arc<Item>>) {
+        let inheritors = self.list_items().filter(|item| item.inherited_ordinal.is_some());
+        let successors = BTreeMap::from_iter(inheritors.map(|item| (item.get_ordinal(), item.id)));
         for view in self.items.clone().values() {
             let inputs = view.get_summary().into_iter().flat_map(|summary| &summary.inputs);
             let mut pending = Vec::from_iter(inputs.filter_map(|(id, until)| Some((*dropped.get(id)?, *until))));
@@ -223,6 +236,10 @@ impl Catalog {
                 summary.inputs.remove(&input.id);
                 if denied_until > 0 {
                     summary.insert_input(input.id, denied_until);
+                    summary.insert_input(input.get_first_id(), denied_until);
+                }
+                if let Some(successor) = successors.get(&input.get_ordinal()) {
+                    summary.insert_input(*successor, until);
                 }
                 // A later revocation from the same owner covers what it has read through the dropped view.
                 if input.owner == reader.owner && visited.insert(input.id) {

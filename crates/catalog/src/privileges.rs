@@ -205,7 +205,7 @@ impl Catalog {
         if let Some(namesake) = namesake.filter(|namesake| successor.has_read_relation(namesake.id)) {
             current.check_view_input(successor, namesake)?;
         }
-        let could_read = successor.could_read_dropped_input(input.id, self.get_change_timestamp());
+        let could_read = successor.could_read_dropped_input(input, self.get_change_timestamp());
         if could_read.unwrap_or_else(|| current.has_ownership(&successor.owner, &input.owner))
             || current.has_ownership(&successor.owner, READ_ALL_ROLE)
         {

@@ -118,3 +118,27 @@ async fn an_evicted_change_of_an_owner_or_a_schema_ends_an_idle_subscription() {
         query_rows(&analyst, "ROLLBACK").await;
     }
 }
+
+#[tokio::test]
+async fn a_revocation_outlasts_the_drop_of_a_table_that_has_got_a_primary_key() {
+    let (cluster, operator) = start_with_statements(&[SCHEMA]).await;
+    let tables = "CREATE TABLE payroll AS TABLE scans; GRANT SELECT ON payroll TO analyst";
+    query_rows(&operator, tables).await;
+    let analyst = connect_with_search_path(&cluster, "analyst", "public").await;
+    let views = [("early", "scans"), ("late", "scans"), ("granted", "payroll")];
+    let timestamp = commit_write(&analyst, &views.map(|(name, input)| define_view(name, input)).join(";")).await;
+    query_rows(&analyst, &define_view("early", "loads")).await;
+    run_statements(&operator, &["ALTER TABLE scans ADD PRIMARY KEY (id)", "ALTER TABLE payroll ADD PRIMARY KEY (id)"])
+        .await;
+    run_statements(&analyst, &[&define_view("late", "loads"), &define_view("granted", "loads")]).await;
+    run_statements(&operator, &["REVOKE SELECT ON scans FROM analyst", "DROP TABLE scans, payroll"]).await;
+    for is_evicted in [false, true] {
+        if is_evicted {
+            evict_catalog_history(&operator).await;
+        }
+        for name in ["early", "late"] {
+            assert_eq!(query_error(&analyst, &format!("TABLE {name} AS OF {timestamp}")).await.0, "72000", "{name}");
+        }
+        assert_eq!(query_rows(&analyst, &format!("TABLE granted AS OF {timestamp}")).await, ["1|0.1"]);
+    }
+}
