@@ -95,7 +95,7 @@ impl Parsed {
         let text = self.statement.get_text();
         let compile_statement = || {
             let bound = tidemark_sql::bind(catalog, context, &self.statement, parameter_hints)?;
-            Compiler { catalog, context, text, account: &self.account }.compile_statement(bound)
+            Compiler { catalog, context, parameter_hints, text, account: &self.account }.compile_statement(bound)
         };
         let (compiled, byte_count) = run_planning(compile_statement);
         let compiled = compiled?;
@@ -147,6 +147,20 @@ impl Parsed {
     }
 }
 
+/// Returns whether the text of each parameter has the same value under the `left` and the `right` types, where both accept it.
+/// That is not so for `real` and `double precision`, nor for `char` and `text`.
+pub fn are_equivalent_parameter_types(left: &[ScalarType], right: &[ScalarType]) -> bool {
+    let get_family = |scalar_type: &ScalarType| {
+        let family = match scalar_type.get_element_type().unwrap_or(*scalar_type) {
+            ScalarType::Int2 | ScalarType::Int4 => ScalarType::Int8,
+            ScalarType::Varchar(_) => ScalarType::Text,
+            other => other.without_modifier(),
+        };
+        (family, scalar_type.get_element_type().is_some())
+    };
+    left.iter().map(get_family).eq(right.iter().map(get_family))
+}
+
 /// Returns whether `error` is about resources, an interruption or an internal failure, and not about the statement.
 pub fn is_transient_error(error: &SqlError) -> bool {
     matches!(&error.state.0[..2], b"53" | b"57" | b"XX")
@@ -158,6 +172,8 @@ pub struct Compiled {
     pub action: Action,
     /// The types of `$1`, `$2` and so on.
     pub parameter_types: Vec<ScalarType>,
+    /// Those that were given. The binder has inferred the others.
+    pub parameter_hints: Vec<Option<ScalarType>>,
     /// The result columns. They are `None` for `FETCH` and `EXECUTE`, which return those of their target.
     pub columns: Option<Arc<[Column]>>,
     /// The catalog items that the statement names.
@@ -181,6 +197,7 @@ impl Compiled {
         Self {
             action: Action::Empty,
             parameter_types: Vec::new(),
+            parameter_hints: Vec::new(),
             columns: None,
             dependencies: BTreeSet::new(),
             read_set: Arc::default(),
@@ -250,6 +267,12 @@ impl Compiled {
             Action::CopyTo { source, .. } | Action::Declare { source, .. } => source,
             _ => self,
         }
+    }
+
+    /// Returns whether the binder has inferred the type of a parameter.
+    pub fn has_inferred_types(&self) -> bool {
+        self.parameter_hints.iter().flatten().filter(|hint| **hint != ScalarType::Unknown).count()
+            < self.parameter_types.len()
     }
 
     /// Returns the collections that the optimized plan of a query or a subscription reads.
@@ -367,6 +390,7 @@ impl Select {
 struct Compiler<'a> {
     catalog: &'a Arc<Catalog>,
     context: &'a Arc<BindContext>,
+    parameter_hints: &'a [Option<ScalarType>],
     text: &'a str,
     account: &'a Option<Arc<ScriptAccount>>,
 }
@@ -395,6 +419,7 @@ impl Compiler<'_> {
         Ok(Arc::new(Compiled {
             action,
             parameter_types: bound.parameter_types,
+            parameter_hints: self.parameter_hints.to_vec(),
             columns: bound.columns.map(Arc::from),
             source_inputs: SourceInputs::new(self.catalog, &relations),
             dependencies: bound.dependencies,

@@ -8,7 +8,8 @@
 //!
 //! Each literal gets a parameter of its own, so expressions that were equal no longer are. That causes
 //! an error or a second evaluation with the same value, except with grouping sets and volatile
-//! functions. A string with either has no template.
+//! functions. A string with either has no template. Nor has one with `AS OF` and a quoted literal, whose type can differ
+//! in the catalog of that time.
 
 use smallvec::SmallVec;
 use tidemark_expr::resolve_function;
@@ -76,6 +77,12 @@ impl<'a> Template<'a> {
             }
             // The optimizer turns a literal bound on `row_number() OVER` into a top-k.
             if is_any_keyword(token, &["over", "rollup", "cube", "grouping"]) || is_volatile_call(token, remaining) {
+                return None;
+            }
+            if token.eq_ignore_ascii_case("of")
+                && previous_token.eq_ignore_ascii_case("as")
+                && template.statements.last()?.0.iter().any(|(_, scalar_type)| scalar_type.is_none())
+            {
                 return None;
             }
             if is_query

@@ -96,7 +96,7 @@ pub enum Plan {
         name: String,
         /// The statement, which the binder has validated.
         statement: Arc<Statement>,
-        /// The types of all its parameters.
+        /// The declared types of its first parameters.
         parameter_types: Vec<ScalarType>,
     },
     /// `EXECUTE name (arguments)`.

@@ -14,7 +14,7 @@ use tidemark_repr::{Row, ScalarType, SqlError, SqlResult, SqlState, Timestamp};
 use super::Session;
 use super::prepare::Prepared;
 use super::snapshot::StatementSnapshot;
-use crate::statement::{Action, Compiled, Parsed, is_transient_error};
+use crate::statement::{Action, Compiled, Parsed, are_equivalent_parameter_types, is_transient_error};
 use crate::subscribe::SubscribedQuery;
 
 impl Session {
@@ -64,7 +64,8 @@ impl Session {
         let select_catalog = || {
             let compiled = self.resolve_past_plan(prepared, &earlier, timestamp)?;
             if let (Action::Subscribe(plan), Some(parsed)) = (&compiled.get_row_source().action, &prepared.parsed) {
-                let mut query = SubscribedQuery::new(parsed, &self.settings.bind_context, &compiled, &earlier, up_to);
+                let mut query = SubscribedQuery::new(parsed, &self.settings.bind_context, &compiled, &earlier, up_to)
+                    .with_first_plan(&prepared.compiled);
                 let change = self.connection.run_interruptibly(|| query.validate_plan(current, timestamp))??;
                 // A subscriber that resumes across `ADD COLUMN` needs the new column's values, which arrive as updates.
                 let has_same_columns =
@@ -99,6 +100,9 @@ impl Session {
         let compiled = self.resolve_plan(&prepared.with_variable_columns(), earlier);
         let compiled = compiled.map_err(|error| convert_past_error(error, timestamp))?;
         earlier.check_recorded(&compiled.read_set, timestamp)?;
+        if prepared.compiled.has_inferred_types() && !Arc::ptr_eq(&compiled, &prepared.compiled) {
+            self.check_past_parameter_types(prepared, earlier, timestamp)?;
+        }
         // Workers keep no rows of a dropped collection.
         if let Some(id) =
             compiled.list_collections().into_iter().find(|id| earlier.get_current().get_item(*id).is_none())
@@ -107,6 +111,32 @@ impl Session {
             return Err(build_unreadable_error(timestamp, format_args!("the {name} of that time was dropped")));
         }
         Ok(compiled)
+    }
+
+    /// Fails with 72000 if a parameter of `prepared` has taken its type from DDL after `timestamp`, whose catalog is `earlier`.
+    fn check_past_parameter_types(
+        &self,
+        prepared: &Prepared,
+        earlier: &Catalog,
+        timestamp: Timestamp,
+    ) -> SqlResult<()> {
+        let (Some(parsed), original) = (&prepared.parsed, &prepared.compiled) else { return Ok(()) };
+        let infer_types = |catalog: &Catalog| {
+            let bind = || parsed.bind_statement(catalog, &self.settings.bind_context, &original.parameter_hints);
+            match self.connection.run_interruptibly(bind)? {
+                Err(error) if is_transient_error(&error) => Err(error),
+                result => Ok(result.ok().map(|bound| bound.parameter_types)),
+            }
+        };
+        let Some(past_types) = infer_types(earlier)? else { return Ok(()) };
+        // As in PostgreSQL, a statement that was prepared before that time keeps its types.
+        if are_equivalent_parameter_types(&past_types, &original.parameter_types)
+            || infer_types(earlier.get_current())?.is_some_and(|current_types| current_types == past_types)
+        {
+            return Ok(());
+        }
+        Err(build_unreadable_error(timestamp, "a parameter of the statement then had another type")
+            .with_hint("Cast the parameter to the type of that time, as in $1::real."))
     }
 
     /// Fails with 72000 unless `compiled`, a plan for the transaction's `catalog`, had the same meaning at the transaction's

@@ -307,10 +307,9 @@ impl Session {
         move_task(&self.frontend.background).await;
         let (parameters, context) = (&parameters.unpack(), Box::new(self.capture_context(timestamp)));
         let bind_context = &self.settings.bind_context;
-        let query = prepared
-            .parsed
-            .as_ref()
-            .map(|parsed| SubscribedQuery::new(parsed, bind_context, &compiled, &catalog, up_to));
+        let query = prepared.parsed.as_ref().map(|parsed| {
+            SubscribedQuery::new(parsed, bind_context, &compiled, &catalog, up_to).with_first_plan(&prepared.compiled)
+        });
         let access =
             ReadAccess::new(&self.frontend.node.control, &catalog, &bind_context.user, &compiled.read_set, query);
         let request =

@@ -21,7 +21,7 @@ use tidemark_sql::{BindContext, BoundStatement, Plan};
 
 use super::column_analysis::{ColumnAnalysis, MARKER};
 use super::later_names::LaterNames;
-use crate::statement::{Action, Compiled, Parsed, is_transient_error};
+use crate::statement::{Action, Compiled, Parsed, are_equivalent_parameter_types, is_transient_error};
 
 /// A time from which a subscription needs another dataflow.
 #[derive(Clone)]
@@ -67,6 +67,8 @@ pub struct SubscribedQuery {
     /// The read set of the statement in the last catalog that had to be compared, and gave the same rows.
     validated_read_set: Arc<CatalogReadSet>,
     later_names: LaterNames,
+    /// The parameter types that the client has given, if the binder has inferred others. A resume infers those again.
+    client_hints: Option<Arc<[Option<ScalarType>]>>,
     up_to: Timestamp,
 }
 
@@ -87,8 +89,14 @@ impl SubscribedQuery {
             catalog: catalog.without_history(),
             validated_read_set: compiled.read_set.clone(),
             later_names: LaterNames::default(),
+            client_hints: None,
             up_to: up_to.unwrap_or(Timestamp::MAX),
         }
+    }
+
+    /// Records which parameter types the `first` plan of the prepared statement has inferred.
+    pub fn with_first_plan(self, first: &Compiled) -> Self {
+        Self { client_hints: first.has_inferred_types().then(|| first.parameter_hints[..].into()), ..self }
     }
 
     /// Returns this statement as it runs after `change`.
@@ -99,7 +107,12 @@ impl SubscribedQuery {
         };
         let query = Self::new(&self.parsed, &self.context, &compiled, &change.catalog, Some(self.up_to));
         let projection = change.projection.as_ref().unwrap_or(&self.projection).clone();
-        Ok(Self { projection, later_names: self.later_names.restrict_to(&compiled.read_set), ..query })
+        Ok(Self {
+            projection,
+            client_hints: self.client_hints.clone(),
+            later_names: self.later_names.restrict_to(&compiled.read_set),
+            ..query
+        })
     }
 
     /// Returns the first change of the plan in the versions of `latest` that took effect after `timestamp`. Fails with 72000
@@ -136,7 +149,9 @@ impl SubscribedQuery {
             }
             // The read set of an invalid statement ends at its error, so it says nothing about other versions.
             let read_set = self.bind_statement(&catalog)?.map(|bound| bound.read_set);
-            let verdict = if read_set.is_some() {
+            let verdict = if self.infers_other_types(&catalog)? {
+                Verdict::End
+            } else if read_set.is_some() {
                 self.judge_catalog(&catalog)?
             } else {
                 self.judge_invalidating_catalog(&catalog)?
@@ -159,6 +174,21 @@ impl SubscribedQuery {
             Some((timestamp, _, Verdict::Deny(cause))) => Err(build_denial(timestamp, &cause)),
             Some((_, _, Verdict::Continue)) | None => Ok(widening),
         }
+    }
+
+    /// Returns whether DDL up to `later` makes a resume give a parameter another value than the subscription has.
+    fn infers_other_types(&self, later: &Catalog) -> SqlResult<bool> {
+        let Some(hints) = &self.client_hints else { return Ok(false) };
+        let infer_types = |catalog| {
+            ignore_statement_error(self.parsed.bind_statement(catalog, &self.context, hints))
+                .map(|bound| bound.map(|bound| bound.parameter_types))
+        };
+        Ok(match infer_types(later)? {
+            Some(types) if !are_equivalent_parameter_types(&types, &self.compiled.parameter_types) => {
+                infer_types(&self.catalog)? != Some(types)
+            }
+            _ => false,
+        })
     }
 
     /// Lists the relations of the plan, each with its version in `later`, whose definitions differ.

@@ -327,11 +327,11 @@ impl Binder<'_> {
 
     fn bind_prepare(&mut self, name: &str, declared: &[ScalarType], statement: &Arc<Statement>) -> SqlResult<Plan> {
         let hints: Vec<_> = declared.iter().map(|declared| Some(declared.without_modifier())).collect();
-        let bound = super::bind(self.catalog.read_all(), self.context, statement, &hints)?;
+        super::bind(self.catalog.read_all(), self.context, statement, &hints)?;
         Ok(Plan::Prepare {
             name: name.to_owned(),
             statement: Arc::clone(statement),
-            parameter_types: bound.parameter_types,
+            parameter_types: hints.into_iter().flatten().collect(),
         })
     }
 

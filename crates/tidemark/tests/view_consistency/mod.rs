@@ -9,6 +9,7 @@ mod earlier_definitions;
 mod historical_catalogs;
 mod lagging_views;
 mod own_writes;
+mod parameter_types;
 mod restored_deployments;
 mod result_columns;
 mod rollback;
