@@ -135,3 +135,35 @@ async fn dumps_of_random_schemas_load_with_the_same_rows() {
         query_rows(&client, &format!("DROP SCHEMA {schema} CASCADE")).await;
     }
 }
+
+#[tokio::test]
+#[ignore = "needs tests/clients/run"]
+async fn a_dump_keeps_the_instants_of_literals_in_another_time_zone() {
+    let (source, target) = (TestCluster::start_small(), TestCluster::start_small());
+    let postgres = tidemark_conformance::ScratchPostgres::start().unwrap();
+    let client = source.connect(0).await;
+    let schema = "SET TIME ZONE 'Asia/Tokyo';
+        CREATE TABLE scans (id int, at timestamptz DEFAULT '2020-01-01 01:00' CHECK (at >= '2020-01-01'), day date, note text);
+        INSERT INTO scans VALUES (1, '2020-01-01 08:00', '2020-01-01', '2020-01-01'), (2, '2021-01-01', NULL, NULL);
+        CREATE VIEW by_day AS SELECT id FROM scans WHERE at >= '2020-01-01' AND day = '2020-01-01';
+        CREATE VIEW by_note AS SELECT id FROM scans WHERE at >= '2020-01-01' AND note = '2020-01-01';
+        CREATE VIEW by_cast AS SELECT id FROM scans WHERE at::date = '2020-01-01 08:00'::timestamptz::date;
+        CREATE MATERIALIZED VIEW listed AS SELECT id FROM scans WHERE at = ANY ('{2020-01-01 08:00}')";
+    query_rows(&client, schema).await;
+    let path = source.get_directory().join("dump.sql").display().to_string();
+    run_program("pg_dump", &[&source.get_url(0), "-f", &path]).unwrap();
+    for url in [postgres.get_url(), target.get_url(0)] {
+        run_program("psql", &[&url, "-Xqb", "-v", "ON_ERROR_STOP=1", "-f", &path]).unwrap();
+        let (loaded, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+        tokio::spawn(connection);
+        for view in ["by_day", "by_note", "by_cast", "listed"] {
+            assert_eq!(
+                query_rows(&loaded, &format!("SET TIME ZONE 'UTC'; TABLE {view}")).await,
+                ["1"],
+                "{url}: {view}"
+            );
+        }
+        let insert = "INSERT INTO scans VALUES (3) RETURNING at";
+        assert_eq!(query_rows(&loaded, insert).await, ["2019-12-31 16:00:00+00"], "{url}");
+    }
+}

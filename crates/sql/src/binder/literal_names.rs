@@ -12,6 +12,7 @@ use tidemark_repr::work::charge_rows;
 
 use super::Binder;
 use super::catalog_reader::CatalogReader;
+use super::literal_offsets::add_expression_offsets;
 use super::stored::BindSyntax;
 use crate::BindContext;
 use crate::ast::ObjectName;
@@ -23,19 +24,29 @@ use crate::system::{find_system_relation, get_item_oid};
 const MAX_ASSIGNMENT_COUNT: usize = 256;
 
 /// Returns the text of `default`, which belongs to `column`.
-pub(crate) fn format_default_names<'a>(catalog: &Catalog, column: &Column, default: &'a StoredExpr) -> Cow<'a, str> {
-    rename_literals(catalog, default, |binder, syntax| binder.bind_default_value(syntax, column))
+pub(crate) fn format_default_text<'a>(catalog: &Catalog, column: &Column, default: &'a StoredExpr) -> Cow<'a, str> {
+    format_expression(catalog, default, |binder, syntax| binder.bind_default_value(syntax, column))
 }
 
 /// Returns the text of `check`, which belongs to `table`, the definition of `item`.
-pub(crate) fn format_check_names<'a>(catalog: &Catalog, item: &Item, table: &Table, check: &'a Check) -> Cow<'a, str> {
-    rename_literals(catalog, &check.predicate, |binder, syntax| {
+pub(crate) fn format_check_text<'a>(catalog: &Catalog, item: &Item, table: &Table, check: &'a Check) -> Cow<'a, str> {
+    format_expression(catalog, &check.predicate, |binder, syntax| {
         binder.bind_check_predicate(syntax, ObjectName::from(&item.name), table)
     })
 }
 
+/// Returns a text that has the meaning of `stored` in every search path and time zone.
+fn format_expression<'a>(catalog: &Catalog, stored: &'a StoredExpr, bind_syntax: impl BindSyntax) -> Cow<'a, str> {
+    match rename_literals(catalog, stored, &bind_syntax) {
+        Cow::Borrowed(_) => add_expression_offsets(catalog, stored, &bind_syntax),
+        Cow::Owned(sql) => {
+            add_expression_offsets(catalog, &StoredExpr { sql, ..stored.clone() }, &bind_syntax).into_owned().into()
+        }
+    }
+}
+
 /// The names are qualified, because a dump is loaded without a search path.
-fn rename_literals<'a>(catalog: &Catalog, stored: &'a StoredExpr, bind_syntax: impl BindSyntax) -> Cow<'a, str> {
+fn rename_literals<'a>(catalog: &Catalog, stored: &'a StoredExpr, bind_syntax: &impl BindSyntax) -> Cow<'a, str> {
     let names = list_item_names(&stored.sql);
     if names.is_empty() {
         return Cow::Borrowed(&stored.sql);

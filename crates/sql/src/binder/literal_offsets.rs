@@ -1,67 +1,118 @@
-//! Adds UTC offsets to the `timestamptz` literals of defaults and checks, so that their text means the same in every zone.
+//! Adds UTC offsets to the `timestamptz` literals of stored texts, so that they mean the same in every zone.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use tidemark_catalog::{Catalog, Item, StoredExpr, Table};
+use tidemark_catalog::{Catalog, Item, StoredExpr, ViewEnvironment};
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Arena, ScalarType, TimeZone, parse_text, to_text};
+use tidemark_repr::{Arena, Datum, ScalarType, TimeZone, parse_text, to_text};
 
 use super::Binder;
 use super::catalog_reader::CatalogReader;
 use super::stored::BindSyntax;
 use crate::BindContext;
-use crate::ast::ObjectName;
-use crate::definition::{has_local_time, list_distant_zones};
-use crate::parser::{list_string_literals, parse_expression};
+use crate::definition::{PlanFeatures, has_local_time, list_distant_zones};
+use crate::parser::{list_string_literals, parse_expression, parse_query};
 
-/// Returns `table`, which belongs to `item`, with an offset in each `timestamptz` literal.
-pub(crate) fn add_literal_offsets(catalog: &Catalog, item: &Item, table: &Table) -> Table {
-    let mut rewritten = table.clone();
-    for (default, column) in rewritten.defaults.iter_mut().zip(&table.columns) {
-        if let Some(default) = default {
-            rewrite_literals(catalog, default, |binder, syntax| binder.bind_default_value(syntax, column));
-        }
+/// Returns the text of the default or check `stored` with an offset in each `timestamptz` literal.
+pub(super) fn add_expression_offsets<'a>(
+    catalog: &Catalog,
+    stored: &'a StoredExpr,
+    bind_syntax: &impl BindSyntax,
+) -> Cow<'a, str> {
+    let (literals, context) = (list_local_times(&stored.sql), BindContext::default());
+    if literals.is_empty() {
+        return Cow::Borrowed(&stored.sql);
     }
-    for check in &mut rewritten.checks {
-        rewrite_literals(catalog, &mut check.predicate, |binder, syntax| {
-            binder.bind_check_predicate(syntax, ObjectName::from(&item.name), table)
+    let binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
+    let Some(zone) = binder.find_expression_zone(stored, bind_syntax) else { return Cow::Borrowed(&stored.sql) };
+    Cow::Owned(rewrite_literals(&stored.sql, literals, zone, |sql, literal_zone| {
+        let context = BindContext { literal_time_zone: Some(literal_zone), ..BindContext::default() };
+        let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
+        bind_syntax(&mut binder, &parse_expression(sql).ok()?).ok()
+    }))
+}
+
+/// Returns `text`, the query of `view` in `environment`, with an offset in each `timestamptz` literal.
+///
+/// A dump prints each view once per view, so this binds nothing if the stored plan shows what the literals are. An offset does
+/// not change a `date`, a `time` or a `timestamp`, so a text that has several of those types can have one everywhere.
+pub(crate) fn add_query_offsets(catalog: &Catalog, view: &Item, text: &str, environment: &ViewEnvironment) -> String {
+    let (mut literals, zone) = (list_local_times(text), environment.time_zone);
+    let Some((_, plan, _)) = view.get_view_parts().filter(|_| !literals.is_empty()) else { return text.to_owned() };
+    let (features, arena) = (PlanFeatures::new(plan), Arena::new());
+    let constants = Vec::from_iter(features.list_literals().map(|row| row.get_datum(0)));
+    // A cast to another type has folded the instant.
+    let is_cast = |range: &Range<usize>| {
+        let rest = text[range.end..].trim_start().trim_start_matches("::").trim_start().to_ascii_lowercase();
+        rest.starts_with("timestamptz") || rest.starts_with("timestamp with time")
+    };
+    // A constant that is compared with `mz_now()` is folded to milliseconds.
+    let is_constant = |value: Datum<'_>| {
+        constants.iter().any(|constant| match (*constant, value) {
+            (Datum::Int(instant_ms), Datum::TimestampTz(instant_us)) => instant_ms == instant_us.div_euclid(1000),
+            _ => *constant == value,
+        })
+    };
+    literals.retain(|(range, literal)| {
+        let mut values =
+            list_instant_types().filter_map(|scalar_type| parse_text(literal, scalar_type, zone, &arena).ok());
+        is_cast(range) || values.any(is_constant)
+    });
+    if literals.iter().any(|(_, literal)| constants.contains(&Datum::Text(literal))) {
+        return rewrite_literals(text, literals, zone, |sql, time_zone| {
+            let context = BindContext { time_zone: zone, ..BindContext::default() };
+            let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
+            let (query, environment) = (parse_query(sql).ok()?, ViewEnvironment { time_zone, ..environment.clone() });
+            Some(binder.bind_stored_syntax(view, &query, &context, &environment).ok()?.plan)
         });
+    }
+    let mut rewritten = text.to_owned();
+    for (range, literal) in literals.into_iter().rev() {
+        // The parser of timestamps ignores braces, so it also accepts an array of one element.
+        format_with_offsets(&literal, zone).last().inspect(|literal| rewritten.replace_range(range, literal));
     }
     rewritten
 }
 
-/// Only binding decides the type of a string. It is a `timestamptz` if the offset changes the bound expression in another
-/// zone, but not in its own.
-fn rewrite_literals(catalog: &Catalog, stored: &mut StoredExpr, bind_syntax: impl BindSyntax) {
-    let mut literals = list_string_literals(&stored.sql);
+/// Returns the range and the value of each string of `sql` that can be a `timestamptz` without an offset.
+fn list_local_times(sql: &str) -> Vec<(Range<usize>, String)> {
+    let mut literals = list_string_literals(sql);
     literals.retain(|(_, text)| has_local_time(&BTreeSet::from([text.clone()])));
-    if literals.is_empty() {
-        return;
-    }
-    let context = BindContext::default();
-    let binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
-    let Some(zone) = binder.find_expression_zone(stored, &bind_syntax) else { return };
+    literals
+}
+
+/// Only binding decides the type of a string. It is a `timestamptz` if the offset changes the result of `bind_text` for
+/// literals of another zone, but not for those of `zone`.
+fn rewrite_literals<T: PartialEq>(
+    sql: &str,
+    literals: Vec<(Range<usize>, String)>,
+    zone: TimeZone,
+    bind_text: impl Fn(&str, TimeZone) -> Option<T>,
+) -> String {
     let [western_zone, eastern_zone] = list_distant_zones();
     let bind_in_zones = |sql: &str| {
         charge_rows(sql.len());
-        let syntax = parse_expression(sql).ok();
-        [zone, western_zone, eastern_zone].map(|literal_zone| {
-            let context = BindContext { literal_time_zone: Some(literal_zone), ..BindContext::default() };
-            bind_syntax(&mut Binder::new(CatalogReader::new(catalog, &context), &context, ""), syntax.as_ref()?).ok()
-        })
+        [zone, western_zone, eastern_zone].map(|literal_zone| bind_text(sql, literal_zone))
     };
-    let mut current = bind_in_zones(&stored.sql);
+    let (mut rewritten, mut current) = (sql.to_owned(), bind_in_zones(sql));
     for (range, text) in literals.into_iter().rev() {
         for literal in format_with_offsets(&text, zone) {
-            let mut sql = stored.sql.clone();
+            let mut sql = rewritten.clone();
             sql.replace_range(range.clone(), &literal);
             let candidate = bind_in_zones(&sql);
             if candidate[0] == current[0] && candidate != current {
-                (stored.sql, current) = (sql, candidate);
+                (rewritten, current) = (sql, candidate);
                 break;
             }
         }
     }
+    rewritten
+}
+
+fn list_instant_types() -> impl Iterator<Item = ScalarType> {
+    std::iter::once(ScalarType::TimestampTz).chain(ScalarType::TimestampTz.to_array())
 }
 
 /// Returns the quoted literals of `text` in `zone` as a `timestamptz` and as an array of them. One text can be both.
@@ -70,8 +121,5 @@ fn format_with_offsets(text: &str, zone: TimeZone) -> Vec<String> {
     let format_literal = |scalar_type| {
         Some(format!("'{}'", to_text(parse_text(text, scalar_type, zone, &arena).ok()?, scalar_type, zone)))
     };
-    std::iter::once(ScalarType::TimestampTz)
-        .chain(ScalarType::TimestampTz.to_array())
-        .filter_map(format_literal)
-        .collect()
+    list_instant_types().filter_map(format_literal).collect()
 }

@@ -9,21 +9,21 @@ use tidemark_expr::quote_identifier;
 use super::environment::{find_view_source, has_local_time};
 use super::{format_query, rename_input};
 use crate::ast::ObjectName;
-use crate::binder::{add_literal_offsets, format_check_names, format_default_names};
+use crate::binder::{format_check_text, format_default_text};
 use crate::parser::{ReferencedNames, format_default};
 
 /// Returns the text of `SHOW CREATE`. It has the same meaning in every `TimeZone`. With `lists_inputs`, that of
 /// a view also has it in every search path.
 pub(crate) fn format_definition(catalog: &Catalog, item: &Item, lists_inputs: bool) -> String {
     if let Some(table) = item.as_table() {
-        let mut rewritten = add_literal_offsets(catalog, item, table);
+        let mut rewritten = table.clone();
         for (default, column) in rewritten.defaults.iter_mut().zip(&table.columns) {
             if let Some(default) = default {
-                default.sql = format_default(&format_default_names(catalog, column, default));
+                default.sql = format_default(&format_default_text(catalog, column, default));
             }
         }
         for check in &mut rewritten.checks {
-            check.predicate.sql = format_check_names(catalog, item, table, check).into_owned();
+            check.predicate.sql = format_check_text(catalog, item, table, check).into_owned();
         }
         return if rewritten == *table && item.renamed_at == 0 {
             item.create_sql.clone()

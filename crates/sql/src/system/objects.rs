@@ -4,6 +4,7 @@ use tidemark_catalog::{Catalog, Item};
 
 use super::relations::{list_constraints, list_indexes};
 use super::{Definition, Rows, define_relation, get_item_oid, push_row};
+use crate::binder::add_query_offsets;
 use crate::definition::{format_definition, format_query, may_see_added_columns};
 use crate::parser::keywords::{FUNCTION_ONLY_WORDS, RESERVED_WORDS};
 
@@ -76,7 +77,10 @@ fn build_definitions(catalog: &Catalog, rows: &mut Rows<'_>) {
         let Some((text, environment)) = crate::definition::find_view_source(catalog, item) else { continue };
         let (definition, qualified) = (
             format_view_definition(catalog, item),
-            format_qualified_definition(item, &format_query(catalog, text, &environment, true)),
+            format_qualified_definition(
+                item,
+                &format_query(catalog, &add_query_offsets(catalog, item, text, &environment), &environment, true),
+            ),
         );
         push_row!(rows, { oid: get_item_oid(item), definition: definition.as_ref(), qualified_definition: &qualified });
     }
