@@ -1,6 +1,7 @@
 """Run dbt-postgres with its own materializations, and with those of integrations/dbt."""
 
 import json
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -31,10 +32,11 @@ def write_project(directory, info):
     output = {"type": "postgres", "host": info.host, "port": info.port, "user": info.user, "password": ""}
     output |= {"dbname": info.dbname, "schema": "analytics", "threads": 4}
     column = {"name": "depot", "data_tests": ["unique", "not_null"]}
-    models = {"+persist_docs": {"relation": True, "columns": True}}
+    hook = {"+pre-hook": "{{ tidemark.check_clone() }}"}
+    models = {"+persist_docs": {"relation": True, "columns": True}} | hook
     flags = {"send_anonymous_usage_stats": False}
     files = {
-        "dbt_project.yml": {"name": "freight", "profile": "freight", "flags": flags, "models": models},
+        "dbt_project.yml": {"name": "freight", "profile": "freight", "flags": flags, "models": models, "seeds": hook},
         "profiles.yml": {"freight": {"target": "test", "outputs": {"test": output}}},
         "packages.yml": {"packages": [{"local": str(PACKAGE_DIRECTORY)}]},
         "models/schema.yml": {
@@ -63,6 +65,9 @@ def check_retained_history(directory, connection):
     timestamp = connection.execute("SELECT mz_now()::bigint FROM loads").fetchall()[0][0]
     expected = connection.execute("SELECT * FROM loads ORDER BY depot").fetchall()
     run_dbt(directory, "build", "--full-refresh", expected_error="retained history of analytics.loads")
+    shutil.copytree(directory / "target", directory / "state")
+    clone = ["clone", "--state", "state", "--full-refresh", "-s", "parcels", "loads"]
+    run_dbt(directory, *clone, expected_error="retained history of analytics.loads")
     for materialization in ["'live_materialized_view'", "'view'"]:
         write_model(directory, "heavy", materialization, MODELS["heavy"][1])
         run_dbt(directory, "run", "-s", "heavy", expected_error="retained history of analytics.loads")
