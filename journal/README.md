@@ -390,6 +390,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C901: after repeated reversals of a dependency, replays outlast the hold of a resume](bugs/C901-repeated-reversals-outlast-the-resume.md)
 - [C902: a table that is rewritten while a retained view is down stops that view's archive](bugs/C902-rewritten-table-stops-view-archive.md)
 - [C915: after a worker's restart, resumes of replaced views wait until their history has expired](bugs/C915-replays-hold-slots-that-their-input-needs.md)
+- [C919: after a column is widened, a quoted literal makes retained times unreadable](bugs/C919-quoted-literal-cannot-read-before-widening.md)
 - [C922: a position is resumable for only 10 s if a plain view changes twice in quick succession](bugs/C922-resume-lacks-intermediate-input.md)
 - [C940: a transaction that overlaps `ALTER PUBLICATION` stops a source at its next connection](bugs/C940-publication-change-fails-replay-check.md)
 - [C952: `ADD PRIMARY KEY` waits for a dead compute worker after its commit](bugs/C952-committed-ddl-waits-for-dead-worker.md)
@@ -466,6 +467,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D810: a coordinator that is being removed can lead with a superseded process](bugs/D810-removed-coordinator-campaigns.md)
 - [D838: The upgrade makes the retained history of a replaced or moved view unreadable, also for a superuser](bugs/D838-upgrade-hides-history-of-replaced-view.md)
 - [D914: a followed table loses its writes while it is briefly a partition of a table with a row filter](bugs/D914-briefly-attached-table-loses-writes.md)
+- [D917: `dbt clone --full-refresh` drops live models with their retained history](bugs/D917-dbt-clone-drops-retained-history.md)
+- [D921: a dump moves the `timestamptz` literals of checks, defaults and views](bugs/D921-dump-moves-time-literals.md)
 - [D925: The restore of a backup of 86331099 loses the history of replaced views, and can return another column](bugs/D925-restore-omits-definition-summaries.md)
 - [D926: Replacing a restored view that is still hydrating discards its retained times since the restore](bugs/D926-replacement-abandons-restored-view.md)
 - [D927: A view that has moved to a source loses its earlier retained times at an eviction](bugs/D927-source-hides-earlier-history.md)
@@ -662,6 +665,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W911: behind pgbouncer, new clients keep a stale default that their role no longer has](bugs/W911-pool-keeps-former-stale-default.md)
 - [W912: DDL that is reverted during a source's snapshot leaves wrong rows](bugs/W912-snapshot-reads-transient-relation.md)
 - [W913: a source misses deletes while a partition briefly has another replica identity](bugs/W913-reverted-partition-identity-misses-deletes.md)
+- [W920: after `real` becomes `double precision`, an untyped parameter changes past results](bugs/W920-parameter-takes-later-type.md)
 - [W950: `CREATE TABLE AS` lists its own table in the system relations](bugs/W950-create-table-as-lists-its-table.md)
 - [W951: a cursor or a bound portal reads the settings of its start](bugs/W951-cursor-reads-settings-of-its-start.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
@@ -696,6 +700,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [X750: dbt does not revoke the grants of a materialized view](bugs/X750-dbt-keeps-grants-of-materialized-views.md)
 - [X821: the error of a view's intermediate definition quotes a hidden value](bugs/X821-intermediate-definition-quotes-a-hidden-value.md)
 - [X837: After `ADD PRIMARY KEY` and a rename, a `REVOKE` no longer covers the history of another role's view](bugs/X837-rename-after-added-key-bypasses-revoke.md)
+- [X916: after `ADD PRIMARY KEY`, dropping the table undoes a `REVOKE` for the history of another role's view](bugs/X916-drop-after-added-key-undoes-revoke.md)
 - [The available memory of a cgroup is overestimated](bugs/cgroup-memory-is-overestimated.md)
 - [An unreadable log entry gives a result that openraft forbids](bugs/empty-read-violates-raft-contract.md)
 - [A file size limit ends the node](bugs/file-size-limit-ends-node.md)
