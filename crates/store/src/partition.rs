@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use smallvec::SmallVec;
-use tidemark_repr::memory::{MemoryAccount, MemoryKind};
+use tidemark_repr::memory::{MemoryAccount, MemoryClass, MemoryKind, MemoryPool};
 use tidemark_repr::{
     CollectionId, Diff, Key, RowBatch, RowBatchBuilder, RowPacker, RowRef, SqlError, Timestamp, UpdateBatch,
     WorkingSet, planted,
@@ -17,16 +17,19 @@ use crate::change_reader::ChangeReader;
 use crate::changelog::{Changelog, ChangelogEntry, copy_entry, create_entry};
 use crate::cursor::{Cursor, ReadStep, STEP_BYTES};
 use crate::error_history::ErrorHistory;
-use crate::ordered_index::OrderedIndex;
+use crate::ordered_index::{INDEX_ITEM_BYTES, OrderedIndex};
 use crate::pinned_versions::SnapshotBytes;
 use crate::scan::Scan;
 use crate::selection::{Columns, Selection};
-use crate::table::Table;
+use crate::table::{SEALED_RECORD_COUNT, Table};
 use crate::update_pairs::{PairedDiff, pair_diffs};
 use crate::upper::Upper;
 
 /// The most entries that are changed under one acquisition of the write lock.
 const WRITE_CHUNK_ENTRY_COUNT: usize = 64;
+
+/// A batch whose index items take at most this much memory does not ask the pool.
+const UNCHECKED_INDEX_BYTES: usize = 64 << 10;
 
 /// A write to a table, by primary key.
 #[derive(Clone, Copy, Debug)]
@@ -256,7 +259,8 @@ impl Partition {
         self.changelog_memory.charge_allocations(|| state.changelog.push_back(entry));
     }
 
-    /// Adds the diffs of `batch`. Several batches may have the same timestamp.
+    /// Adds the diffs of `batch`. Several batches may have the same timestamp. If its items may not fit the memory, it drops
+    /// the ordered indexes that no scan uses.
     ///
     /// # Panics
     ///
@@ -290,10 +294,34 @@ impl Partition {
             let insertions = pair_diffs(&batch.rows, &self.key_columns).filter(|update| update.diff > 0);
             apply_in_chunks(&mut state, insertions, hash_key, apply);
         }
-        seal_changes(&mut state, None, usize::MAX);
+        self.seal_batch(&mut state, &batch);
         state.errors.append(batch.timestamp, &batch.errors);
         if let Some(entry) = entry {
             self.record_entry(&mut state, entry);
+        }
+    }
+
+    /// Seals the changes of `batch`. Indexes can be added whenever it releases the lock, so it checks their memory each time.
+    fn seal_batch(&self, state: &mut RwLockWriteGuard<'_, State>, batch: &UpdateBatch) {
+        // The indexes of a new partition can be built later, and must leave the memory to its rows.
+        let class = if batch.timestamp > self.as_of { MemoryClass::Cut } else { MemoryClass::Growth };
+        let mut remaining_count = batch.rows.len();
+        loop {
+            let indexes = &mut state.table.indexes;
+            if !indexes.is_empty() {
+                let item_bytes = batch.rows.get_byte_size() / batch.rows.len().max(1) + INDEX_ITEM_BYTES;
+                let required_bytes = indexes.len() * remaining_count * item_bytes;
+                if required_bytes > UNCHECKED_INDEX_BYTES
+                    && MemoryPool::get_current().check_allocation(class, required_bytes).is_err()
+                {
+                    indexes.retain(OrderedIndex::is_in_use);
+                }
+            }
+            if !state.table.seal_changes(None, usize::MAX) {
+                return;
+            }
+            remaining_count = remaining_count.saturating_sub(SEALED_RECORD_COUNT);
+            RwLockWriteGuard::bump(state);
         }
     }
 

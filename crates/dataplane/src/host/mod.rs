@@ -23,7 +23,6 @@ use parking_lot::Mutex;
 use tidemark_client::{ControlClient, HistoryClient, NodeContext};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::memory::{MemoryClass, MemoryPool, SMALL_RESERVATION_BYTES};
 use tidemark_repr::{
     CollectionId, LogId, PartitionId, SqlError, SqlResult, SqlState, Timestamp, UpdateBatch, WorkingSet,
 };
@@ -31,7 +30,7 @@ use tidemark_runtime::fs;
 use tidemark_runtime::pool::{self, AdmissionQueue, Priority, TaskControl};
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Listener, Message, Sender, Service, batch_writes, serve_requests};
-use tidemark_store::{Change, Changes, INDEX_ITEM_BYTES, Partition};
+use tidemark_store::{Change, Changes, Partition};
 use tidemark_timeline::HoldKind;
 use tokio::sync::{Notify, Semaphore};
 
@@ -367,19 +366,8 @@ impl HostedPartition {
         &self.replica.store
     }
 
-    /// See [`Partition::append`]. If the items of a large batch may not fit the memory, the ordered indexes are dropped first.
-    /// The maintenance builds them again as far as they fit.
+    /// See [`Partition::append`]. The maintenance builds the indexes that it drops again, as far as they fit.
     pub fn append(&self, batch: UpdateBatch) {
-        let (store, byte_count) = (&self.replica.store, batch.get_byte_size());
-        if byte_count > SMALL_RESERVATION_BYTES {
-            // The rows go to the store and to its changelog.
-            let index_count = store.list_indexes().len();
-            let required_bytes = (2 + index_count) * byte_count + index_count * batch.rows.len() * INDEX_ITEM_BYTES;
-            if index_count > 0 && MemoryPool::get_current().check_allocation(MemoryClass::Cut, required_bytes).is_err()
-            {
-                store.set_indexes(&[]);
-            }
-        }
         self.replica.store.append(batch);
     }
 

@@ -12,6 +12,7 @@ mod write;
 use tidemark_repr::memory::{MemoryAccount, MemoryKind};
 use tidemark_repr::{CollectionId, Key, Timestamp};
 
+pub(crate) use self::write::SEALED_RECORD_COUNT;
 use crate::current_rows::CurrentRows;
 use crate::item_tree::Lifetime;
 use crate::ordered_index::OrderedIndex;

@@ -13,7 +13,7 @@ use crate::item_tree::Lifetime;
 use crate::version::{HEADER_BYTES, Version};
 
 /// The most records that one call seals. A mask of 64 bits covers them.
-const SEALED_RECORD_COUNT: usize = u64::BITS as usize;
+pub(crate) const SEALED_RECORD_COUNT: usize = u64::BITS as usize;
 
 impl Table {
     /// Gives the following changes `timestamp`.

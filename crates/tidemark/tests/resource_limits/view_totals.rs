@@ -4,7 +4,7 @@ use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
 use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until, wait_until_rows};
-use crate::resource_limits::{build_flags, restart_node};
+use crate::resource_limits::{assert_peak_within_cap, build_flags, restart_node};
 
 const LIMIT_FLAG: &str = "--set=compute.total-view-memory-limit-bytes=30000000";
 
@@ -132,4 +132,30 @@ async fn a_transaction_cannot_compute_a_view_of_many_times_the_total_limit() {
     restart_node(&cluster, "compute-0").await;
     wait_for_row_count(&client, "texts", 10).await;
     assert_eq!(query_error(&transaction, "SELECT count(*) FROM texts").await.0, "72000");
+}
+
+#[tokio::test]
+async fn the_indexes_of_a_view_yield_to_a_large_change_and_to_a_rebuild() {
+    const LIMIT_MIB: u64 = 256;
+    let limit_flag = format!("--set=compute.memory-limit-bytes={}", LIMIT_MIB << 20);
+    let cluster = TestCluster::start(&build_flags(&[&limit_flag, "--set=compute.rebuild-lookback=0s"]));
+    let client = cluster.connect(0).await;
+    let columns = Vec::from_iter((0..12).map(|index| format!("c{index} int DEFAULT {index}"))).join(", ");
+    let indexes = String::from_iter((0..12).map(|index| format!("CREATE INDEX ON search (address, c{index});")));
+    let schema = format!(
+        "CREATE TABLE shipments (id int PRIMARY KEY, address text, {columns});
+        CREATE MATERIALIZED VIEW search AS TABLE shipments; {indexes}"
+    );
+    query_rows(&client, &schema).await;
+    wait_for_row_count(&client, "search", 0).await;
+    query_rows(&client, "INSERT INTO shipments SELECT id, repeat(md5(id::text), 60) FROM generate_series(1, 15000) id")
+        .await;
+    for is_rebuilt in [false, true] {
+        if is_rebuilt {
+            restart_node(&cluster, "compute-0").await;
+        }
+        wait_for_row_count(&client, "search", 15_000).await;
+        assert_eq!(query_integer(&client, "SELECT id::int8 FROM search WHERE address = repeat(md5('7'), 60)").await, 7);
+        assert_peak_within_cap(&cluster, "compute-0", LIMIT_MIB);
+    }
 }
