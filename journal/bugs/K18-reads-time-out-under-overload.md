@@ -14,4 +14,7 @@ views, so nothing slows the writers. The case on many machines was not repeated.
 
 **Test.** `skipping_views.rs`, and the fault `LaggingView`. The test's backlog is 4 * 10^10 rows, so the result does not depend on the machine.
 
-**No expected failure.** It was seen only after a minute of 1.5 million changes/s on 39 machines.
+**Seen again** on one machine of 32 cores, with three times the normal load (`dense`): 376,000 of 600,000 changes/s were admitted, and
+[most dashboards timed out](../decisions/where-the-time-goes.md#past-the-normal-load). The cause was not determined.
+
+**No expected failure.** It needs all cores of a large machine, and depends on their speed.
