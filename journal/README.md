@@ -389,6 +389,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C900: a small change feed fills the disks of all replicas of its log, again at each replay](bugs/C900-spilled-updates-fill-all-disks.md)
 - [C901: after repeated reversals of a dependency, replays outlast the hold of a resume](bugs/C901-repeated-reversals-outlast-the-resume.md)
 - [C902: a table that is rewritten while a retained view is down stops that view's archive](bugs/C902-rewritten-table-stops-view-archive.md)
+- [C903: one `INSERT` under a view with indexes takes a compute worker to 2.3 times its memory limit](bugs/C903-view-indexes-exceed-the-cap.md)
 - [C915: after a worker's restart, resumes of replaced views wait until their history has expired](bugs/C915-replays-hold-slots-that-their-input-needs.md)
 - [C919: after a column is widened, a quoted literal makes retained times unreadable](bugs/C919-quoted-literal-cannot-read-before-widening.md)
 - [C922: a position is resumable for only 10 s if a plain view changes twice in quick succession](bugs/C922-resume-lacks-intermediate-input.md)
