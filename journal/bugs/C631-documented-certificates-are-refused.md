@@ -14,5 +14,8 @@ key exchange.
 
 **Test.** `the_modes_accept_the_certificates_that_libpq_accepts` in `crates/tidemark/tests/sources/certificates.rs`. It fails on 86331099.
 
-**Remaining.** A P-521 key works only with TLS 1.3, because TLS 1.2 also requires that curve among the key exchanges. `postgres-protocol` still
-refuses SCRAM verifiers of more than 100,000 iterations.
+**Second fix.** TLS 1.2 also requires the curve of the certificate among the key exchanges, so the client offers ECDH on P-521 (source/src/postgres/key_exchange.rs). The same
+test has three such cases, and fails on f5b7a5d5.
+
+**Open.** `postgres-protocol` refuses SCRAM verifiers of more than 100,000 iterations, with a constant. PostgreSQL's default is 4,096. Lifting it needs a SCRAM client of our own.
+`tests/known_issues/many_scram_iterations_refuse_source.py` is its expected failure.

@@ -117,6 +117,17 @@ SELECT json_build_object(
             'memberships', publication.xmin::text::int8 || entries,
             'attachment_version', attachments.version,
             'identity_version', storage.identity_version,
+            -- Another published object can suspend or supply the row filter. Only statistics show that it was published briefly.
+            'filter_version', nullif(concat(
+                CASE WHEN rowfilter IS NOT NULL THEN nullif(pg_stat_get_tuples_deleted('pg_publication_namespace'::regclass), 0) END, ':',
+                CASE WHEN relispartition AND pubviaroot THEN nullif(pg_stat_get_tuples_deleted('pg_publication_rel'::regclass), 0) END, ':',
+                (
+                    SELECT pg_depend.xmin FROM pg_depend
+                    WHERE classid = 'pg_class'::regclass AND objid = published.oid AND refclassid = 'pg_namespace'::regclass
+                        AND rowfilter IS NOT NULL AND EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = publication.oid)
+                    LIMIT 1
+                )
+            ), '::'),
             'unlogged_member', unlogged_member,
             'encoding', current_setting('server_encoding'),
             'files', coalesce(files, '{}'),

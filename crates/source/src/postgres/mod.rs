@@ -5,6 +5,7 @@
 
 mod certificates;
 mod client;
+mod key_exchange;
 mod markers;
 mod messages;
 mod object_names;

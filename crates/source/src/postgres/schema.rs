@@ -47,6 +47,9 @@ pub struct TableDescription {
     /// Identifies the versions of the indexes that its partitions use as their replica identity.
     #[serde(default)]
     identity_version: Option<String>,
+    /// Changes if another row filter may have applied, through a published schema or parent. Its statistics arrive late.
+    #[serde(default)]
+    filter_version: Option<String>,
     /// The name of the table itself or of a partition, if that is unlogged or foreign.
     #[serde(default)]
     unlogged_member: Option<String>,
@@ -241,7 +244,7 @@ impl TableDescription {
                 &later.attachment_version,
                 later.key_index,
             )
-            && self.identity_version == later.identity_version
+            && (&self.identity_version, &self.filter_version) == (&later.identity_version, &later.filter_version)
             && (self.files == later.files || is_only_truncated)
             && self.columns.iter().zip(kept_columns).all(is_same_column)
             && (added_columns.is_empty() || are_added_values_known)

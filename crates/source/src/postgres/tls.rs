@@ -17,6 +17,7 @@ use tokio_rustls::rustls::{
 };
 
 use super::certificates::Certificate;
+use super::key_exchange::P521Group;
 use super::signatures::{is_valid_signature, list_algorithms, list_schemes};
 
 #[derive(Debug)]
@@ -127,8 +128,8 @@ pub fn build_connector(options: &PostgresConnection) -> Result<TlsConnector, Err
         host: (options.ssl_mode == SslMode::VerifyFull).then(|| options.host.clone()),
     });
     let mut provider = Arc::unwrap_or_clone(create_crypto_provider());
-    // It can be an upstream's only `ssl_ecdh_curve`.
-    provider.kx_groups.push(kx_group::SECP384R1);
+    // Each can be an upstream's only `ssl_ecdh_curve`, or the curve of its certificate.
+    provider.kx_groups.extend([kx_group::SECP384R1, &P521Group]);
     let builder = ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions()?;
     Ok(Arc::new(builder.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth()).into())
 }

@@ -27,7 +27,7 @@ const AUTHORITIES: [Definition; 10] = [
 ];
 
 /// The certificates of servers, each with the trusted one and whether `verify-full` accepts it. All have the host as their common name.
-const SERVERS: [(Definition, &str, bool); 21] = [
+const SERVERS: [(Definition, &str, bool); 24] = [
     (("valid", "root", P256, 9, &[ADDRESS]), "root", true),
     (("version_1", "root", "-newkey rsa:2048", 9, &[]), "root", true),
     (("self_signed", "self_signed", P256, 9, &[AUTHORITY]), "self_signed", true),
@@ -49,6 +49,9 @@ const SERVERS: [(Definition, &str, bool); 21] = [
     (("without_root", "intermediate", P256, 9, &[ADDRESS]), "intermediate", false),
     (("impostor", "impostor", P256, 9, &[AUTHORITY]), "self_signed", false),
     (("under_impostor", "impostor", P256, 9, &[ADDRESS]), "self_signed", false),
+    (("p521_with_tls_12", "p521_root", P521, 9, &[ADDRESS]), "p521_root", true),
+    (("p521_exchange", "root", P256, 9, &[ADDRESS]), "root", true),
+    (("p521_exchange_with_tls_12", "root", P256, 9, &[ADDRESS]), "root", true),
 ];
 
 fn create_certificate(directory: &Path, (name, issuer, key_options, days, extensions): Definition, common_name: &str) {
@@ -92,11 +95,12 @@ async fn the_modes_accept_the_certificates_that_libpq_accepts() {
         upstream.write_file("server.crt", &chain);
         upstream.write_file("server.key", &read_file(name, "key"));
         upstream.write_file("trusted.crt", &read_file(trusted, "crt"));
-        let version = if index % 4 == 1 { "1.2" } else { "1.3" };
+        let version = if index % 4 == 1 || name.ends_with("tls_12") { "1.2" } else { "1.3" };
+        let curve = if name.starts_with("p521_exchange") { "secp521r1" } else { "secp384r1" };
         // A new session has this `work_mem` only together with the new certificate.
         let work_mem = format!("{}kB", 100 + index);
         let settings = format!(
-            "ssl = on\nssl_ecdh_curve = secp384r1\nssl_max_protocol_version = 'TLSv{version}'\nwork_mem = {work_mem}\n"
+            "ssl = on\nssl_ecdh_curve = {curve}\nssl_max_protocol_version = 'TLSv{version}'\nwork_mem = {work_mem}\n"
         );
         upstream.write_file("postgresql.auto.conf", &settings);
         upstream.run_control(&["reload"]);

@@ -332,3 +332,25 @@ async fn writes_arrive_while_a_partition_briefly_has_another_replica_identity() 
         }
     }
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn rows_are_repaired_after_another_published_object_has_briefly_changed_their_filter() {
+    let setup = "CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE scans (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE old_scans PARTITION OF scans DEFAULT; CREATE SCHEMA archive;
+        CREATE PUBLICATION feed FOR TABLE orders WHERE (id >= 100), old_scans, TABLES IN SCHEMA archive WITH (publish_via_partition_root)";
+    let fixture = Fixture::start(&[setup]).await;
+    let session = fixture.upstream.connect().await;
+    for change in [
+        "ALTER PUBLICATION feed ADD TABLE scans WHERE (id >= 100); INSERT INTO scans VALUES (1); ALTER PUBLICATION feed DROP TABLE ONLY scans",
+        "ALTER TABLE orders SET SCHEMA archive; INSERT INTO archive.orders VALUES (2); ALTER TABLE archive.orders SET SCHEMA public",
+        "ALTER PUBLICATION feed ADD TABLES IN SCHEMA public; INSERT INTO orders VALUES (3); ALTER PUBLICATION feed DROP TABLES IN SCHEMA public",
+    ] {
+        query_rows(&session, &format!("{change}; SELECT pg_stat_force_next_flush()")).await;
+        assert_eq!(
+            query_rows(&fixture.client, "TABLE orders UNION ALL TABLE old_scans").await,
+            ["1"],
+            "after {change}"
+        );
+    }
+}
