@@ -24,3 +24,7 @@ versions. The second replication slot is still needed.
 
 **Test.** `a_snapshot_needs_no_memory_for_a_second_copy_of_unchanged_rows` in `crates/tidemark/tests/sources/snapshots.rs`, which fails on f5b7a5d5, and the unit tests of
 `difference.rs`.
+
+**Checked.** An upgrade from 86331099 with the eight tables above, half of them without a key, ended `running` with all rows. On a busy machine with five cores (dev profile), a snapshot of
+1.3 million rows took 8.1, 6.2 and 10.3 s with 2% changed rows, against 11.1, 8.5 and 11.3 s on f5b7a5d5. With all rows changed it took 9.2, 7.7 and 11.1 s, against 9.4, 9.8 and 11.7 s.
+One run of the latter beside three fault loads took 53.5 s against 14.3 s, but those loads were ending during the second figure.
