@@ -105,5 +105,7 @@ with single rows. The doubling remains for the configuration that admits one com
 abandon their names after any failure. This one keeps the states that the responses permit, so it also sees a failed commit that took effect, and half of an unknown one.
 
 `--check-stored-views` makes the coordinator leader run the upgrade's comparison of all stored views after each change of the catalog. A fifth of the seeds have it.
+With that flag, 146 of 149 end-to-end tests of DDL, privileges and dumps passed. The other three repeat a definition whose meaning is unchanged, which rightly keeps the stored plan: it differs in an
+unused time zone, or in which of two equal columns it reads. The comparison is too strict for that case, and no session of the checker repeats a definition.
 
 Still without fault coverage: PostgreSQL sources, default privileges, settings of roles, `COMMENT`, `timestamp(p)`, the reservation of `CREATE TABLE AS` beside a feed, and the operator's overrides.
