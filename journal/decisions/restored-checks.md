@@ -81,7 +81,7 @@ In MiB, from one to four runs with the thread counts of 32 cores:
 | `OUTAGE_BUGS` | `LaggingView` reports its differences as wrong answers, and its three planted bugs count only as such. |
 | `SourceReader` | 42P01 after an acknowledged `CREATE` and a decreasing offset are violations. Only an increase is a success. Each source has its own name, because a `DROP` can take effect late. |
 | `resolve_outcome` | An error that no fault explains is a violation, and a check no longer expires. The simulator waits for the checks after the last fault. Tests on real processes do not, which would add up to 11 s to each. |
-| `paged scan restarts` | Required again. Random faults seldom hit the few milliseconds of a small scan, so `InterruptedCursor` resets the connections between fetches. |
+| `paged scan restarts` | Required again. Random faults seldom hit the few milliseconds of a small scan, so `InterruptedCursor` resets the connections between fetches. Its first version failed one of 16 forced seeds, whose workers exceed their history budget and rightly revoke the hold. Only such runs may now end with 72000. |
 | `Migrator` | 20 to 200 ms on real processes again, and at most three times that in the simulator. |
 | `OverloadedViews` | A limit must start and drain the backlog in every configuration. See below. |
 | C291 | `a_snapshot_whose_expression_enlarges_its_rows_has_no_large_message`. Without the fix, it receives a message of 20 MB. |

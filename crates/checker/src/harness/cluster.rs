@@ -166,6 +166,10 @@ impl Cluster {
         self.options.has_space_for_archives
     }
 
+    pub fn exceeds_history_budget(&self) -> bool {
+        self.options.exceeds_history_budget
+    }
+
     pub fn get_data_directory(&self, node: usize) -> PathBuf {
         self.directory.join(self.topology.get_node_name(node))
     }

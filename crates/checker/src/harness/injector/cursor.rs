@@ -24,15 +24,24 @@ impl Injector<'_> {
         let query = format!("SELECT id, repeat('p', {PAYLOAD_BYTES} + (id % 2)::int) FROM scanned");
         reader.execute_sql(&format!("BEGIN; DECLARE scan CURSOR FOR {query}")).await?;
         let (links, mut ids) = (list_links(self.node, self.topology.list_ingest_workers()).concat(), Vec::new());
+        let mut is_revoked = false;
         for remainder in 0..=ROW_COUNT / FETCH_ROW_COUNT {
-            let rows = reader.query_text(&format!("FETCH {FETCH_ROW_COUNT} scan")).await?;
+            let rows = match reader.query_text(&format!("FETCH {FETCH_ROW_COUNT} scan")).await {
+                // A worker above its history budget revokes the holds of transactions.
+                Err(failure) if failure.code == "72000" && self.cluster.exceeds_history_budget() => {
+                    is_revoked = true;
+                    break;
+                }
+                result => result?,
+            };
             ids.extend(rows.iter().flat_map(|row| row[0].parse::<i64>()));
             self.reset_links(&links).await;
             writer.execute_sql(&format!("DELETE FROM scanned WHERE id % 100 = {remainder}")).await?;
         }
         reader.execute_sql("COMMIT").await?;
         ids.sort_unstable();
-        if !ids.iter().copied().eq(1..=ROW_COUNT) {
+        let has_no_repetition = ids.is_sorted_by(|left, right| left < right);
+        if !(ids.iter().copied().eq(1..=ROW_COUNT) || is_revoked && has_no_repetition) {
             return self.report_wrong_answer(format!("{query} returned the ids {ids:?}"));
         }
         Ok(writer.execute_sql("DROP TABLE scanned").await?)
