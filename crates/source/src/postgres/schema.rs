@@ -117,6 +117,12 @@ fn is_wider_type(narrow: ScalarType, wide: ScalarType) -> bool {
     }
 }
 
+/// Returns whether the stored values of `old` print without their trailing spaces as `new`. Only the length restores those.
+fn loses_padding(old: ScalarType, new: ScalarType) -> bool {
+    let [old, new] = [old, new].map(|scalar_type| scalar_type.get_element_type().unwrap_or(scalar_type));
+    matches!((old, new), (ScalarType::Char(Some(_)), ScalarType::Char(None)))
+}
+
 /// Returns a test for the characters that have several codes in `encoding`, or `None` if its conversion to UTF-8 is injective.
 fn find_ambiguity_test(encoding: &str) -> Option<fn(char) -> bool> {
     match encoding {
@@ -220,7 +226,8 @@ impl TableDescription {
         };
         // A type changes without a rewrite only if all values keep their bytes, which fixes the text of a known type.
         let is_same_column = |(old, new): (&ColumnDescription, &ColumnDescription)| {
-            let are_types_known = find_scalar_type(old.base_type).and(find_scalar_type(new.base_type)).is_some();
+            let types = find_scalar_type(old.base_type).zip(find_scalar_type(new.base_type));
+            let are_types_known = types.is_some_and(|(old, new)| !loses_padding(old, new));
             (old.number, &old.name, &old.type_version) == (new.number, &new.name, &new.type_version)
                 && (old.base_type == new.base_type || are_types_known)
         };

@@ -48,6 +48,15 @@ async fn rewrites_and_renamed_labels_reach_the_tables_and_their_views() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
+async fn a_char_column_that_loses_its_length_keeps_its_padding() {
+    let table = "CREATE TABLE bays (id int PRIMARY KEY, code char(4)); INSERT INTO bays VALUES (1, 'a')";
+    let fixture = Fixture::start(&[table, PUBLISH_ALL]).await;
+    let change = "ALTER TABLE bays ALTER code TYPE bpchar; INSERT INTO bays VALUES (2, 'b ')";
+    fixture.check_change(change, "SELECT id, code, code LIKE 'a' FROM bays").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
 async fn a_truncate_does_not_hide_a_rewrite_in_its_transaction() {
     let fixture = Fixture::start(&[DOCKS, "CREATE PUBLICATION feed FOR TABLE docks"]).await;
     let reload = "TRUNCATE docks; INSERT INTO docks VALUES (3, 30)";
