@@ -666,6 +666,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W911: behind pgbouncer, new clients keep a stale default that their role no longer has](bugs/W911-pool-keeps-former-stale-default.md)
 - [W912: DDL that is reverted during a source's snapshot leaves wrong rows](bugs/W912-snapshot-reads-transient-relation.md)
 - [W913: a source misses deletes while a partition briefly has another replica identity](bugs/W913-reverted-partition-identity-misses-deletes.md)
+- [W918: after an upstream `char(n)` becomes `bpchar`, the source's rows lose their trailing spaces](bugs/W918-unbounded-char-loses-padding.md)
 - [W920: after `real` becomes `double precision`, an untyped parameter changes past results](bugs/W920-parameter-takes-later-type.md)
 - [W941: a reverted `ALTER PUBLICATION` changes a table's row filter through another object](bugs/W941-brief-publication-changes-row-filter.md)
 - [W950: `CREATE TABLE AS` lists its own table in the system relations](bugs/W950-create-table-as-lists-its-table.md)
