@@ -6,10 +6,8 @@
 
 **Cause.** Only `SHOW CREATE TABLE` added offsets to literals. The system relations printed the stored text.
 
-**Fix.** They share that printer for defaults and checks. In the query of a dump, a literal gets its offset if the stored plan has its instant, or a cast to `timestamptz` follows it.
-It is bound only if the plan also has the same string as `text`.
-
-**Rejected.** Binding every such view. `pg_dump` reads all definitions once per view.
+**Fix.** They share that printer for defaults and checks. The query of a dump is bound in the same way. A first version inferred the types of its literals from the stored plan, which caused
+[W1030](W1030-dump-adds-offset-to-text-literal.md).
 
 **Cost and limits.** A few bindings for each default or check with a local time, whenever a system relation lists it. A materialized view still evaluates functions such as `date_trunc` in the zone of the loading session.
 

@@ -147,6 +147,8 @@ async fn a_dump_keeps_the_instants_of_literals_in_another_time_zone() {
         INSERT INTO scans VALUES (1, '2020-01-01 08:00', '2020-01-01', '2020-01-01'), (2, '2021-01-01', NULL, NULL);
         CREATE VIEW by_day AS SELECT id FROM scans WHERE at >= '2020-01-01' AND day = '2020-01-01';
         CREATE VIEW by_note AS SELECT id FROM scans WHERE at >= '2020-01-01' AND note = '2020-01-01';
+        CREATE VIEW by_notes AS SELECT id FROM scans WHERE at >= '2020-01-01' AND note IN ('2020-01-01', '2020-02-01');
+        CREATE VIEW by_list AS SELECT id FROM scans WHERE at IN ('2020-01-01 08:00', '2020-01-02');
         CREATE VIEW by_cast AS SELECT id FROM scans WHERE at::date = '2020-01-01 08:00'::timestamptz::date;
         CREATE MATERIALIZED VIEW listed AS SELECT id FROM scans WHERE at = ANY ('{2020-01-01 08:00}')";
     query_rows(&client, schema).await;
@@ -156,7 +158,7 @@ async fn a_dump_keeps_the_instants_of_literals_in_another_time_zone() {
         run_program("psql", &[&url, "-Xqb", "-v", "ON_ERROR_STOP=1", "-f", &path]).unwrap();
         let (loaded, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
         tokio::spawn(connection);
-        for view in ["by_day", "by_note", "by_cast", "listed"] {
+        for view in ["by_day", "by_note", "by_notes", "by_list", "by_cast", "listed"] {
             assert_eq!(
                 query_rows(&loaded, &format!("SET TIME ZONE 'UTC'; TABLE {view}")).await,
                 ["1"],

@@ -6,13 +6,13 @@ use std::ops::Range;
 
 use tidemark_catalog::{Catalog, Item, StoredExpr, ViewEnvironment};
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Arena, Datum, ScalarType, TimeZone, parse_text, to_text};
+use tidemark_repr::{Arena, ScalarType, TimeZone, parse_text, to_text};
 
 use super::Binder;
 use super::catalog_reader::CatalogReader;
 use super::stored::BindSyntax;
 use crate::BindContext;
-use crate::definition::{PlanFeatures, has_local_time, list_distant_zones};
+use crate::definition::{has_local_time, list_distant_zones};
 use crate::parser::{list_string_literals, parse_expression, parse_query};
 
 /// Returns the text of the default or check `stored` with an offset in each `timestamptz` literal.
@@ -35,45 +35,17 @@ pub(super) fn add_expression_offsets<'a>(
 }
 
 /// Returns `text`, the query of `view` in `environment`, with an offset in each `timestamptz` literal.
-///
-/// A dump prints each view once per view, so this binds nothing if the stored plan shows what the literals are. An offset does
-/// not change a `date`, a `time` or a `timestamp`, so a text that has several of those types can have one everywhere.
 pub(crate) fn add_query_offsets(catalog: &Catalog, view: &Item, text: &str, environment: &ViewEnvironment) -> String {
-    let (mut literals, zone) = (list_local_times(text), environment.time_zone);
-    let Some((_, plan, _)) = view.get_view_parts().filter(|_| !literals.is_empty()) else { return text.to_owned() };
-    let (features, arena) = (PlanFeatures::new(plan), Arena::new());
-    let constants = Vec::from_iter(features.list_literals().map(|row| row.get_datum(0)));
-    // A cast to another type has folded the instant.
-    let is_cast = |range: &Range<usize>| {
-        let rest = text[range.end..].trim_start().trim_start_matches("::").trim_start().to_ascii_lowercase();
-        rest.starts_with("timestamptz") || rest.starts_with("timestamp with time")
-    };
-    // A constant that is compared with `mz_now()` is folded to milliseconds.
-    let is_constant = |value: Datum<'_>| {
-        constants.iter().any(|constant| match (*constant, value) {
-            (Datum::Int(instant_ms), Datum::TimestampTz(instant_us)) => instant_ms == instant_us.div_euclid(1000),
-            _ => *constant == value,
-        })
-    };
-    literals.retain(|(range, literal)| {
-        let mut values =
-            list_instant_types().filter_map(|scalar_type| parse_text(literal, scalar_type, zone, &arena).ok());
-        is_cast(range) || values.any(is_constant)
-    });
-    if literals.iter().any(|(_, literal)| constants.contains(&Datum::Text(literal))) {
-        return rewrite_literals(text, literals, zone, |sql, time_zone| {
-            let context = BindContext { time_zone: zone, ..BindContext::default() };
-            let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
-            let (query, environment) = (parse_query(sql).ok()?, ViewEnvironment { time_zone, ..environment.clone() });
-            Some(binder.bind_stored_syntax(view, &query, &context, &environment).ok()?.plan)
-        });
+    let (literals, zone) = (list_local_times(text), environment.time_zone);
+    if literals.is_empty() {
+        return text.to_owned();
     }
-    let mut rewritten = text.to_owned();
-    for (range, literal) in literals.into_iter().rev() {
-        // The parser of timestamps ignores braces, so it also accepts an array of one element.
-        format_with_offsets(&literal, zone).last().inspect(|literal| rewritten.replace_range(range, literal));
-    }
-    rewritten
+    rewrite_literals(text, literals, zone, |sql, time_zone| {
+        let context = BindContext { time_zone: zone, ..BindContext::default() };
+        let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
+        let (query, environment) = (parse_query(sql).ok()?, ViewEnvironment { time_zone, ..environment.clone() });
+        Some(binder.bind_stored_syntax(view, &query, &context, &environment).ok()?.plan)
+    })
 }
 
 /// Returns the range and the value of each string of `sql` that can be a `timestamptz` without an offset.
@@ -98,6 +70,9 @@ fn rewrite_literals<T: PartialEq>(
     };
     let (mut rewritten, mut current) = (sql.to_owned(), bind_in_zones(sql));
     for (range, text) in literals.into_iter().rev() {
+        if current.iter().all(|result| *result == current[0]) {
+            break;
+        }
         for literal in format_with_offsets(&text, zone) {
             let mut sql = rewritten.clone();
             sql.replace_range(range.clone(), &literal);

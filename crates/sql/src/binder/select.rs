@@ -157,7 +157,7 @@ impl Binder<'_> {
         let mut outputs: Vec<_> =
             computed.into_iter().map(|computed| (computed.id, computed.value.expression)).collect();
         if window_steps.is_empty() && distinct_on.is_empty() {
-            self.stored.type_lookup.record_outputs(&outputs);
+            self.stored.type_lookup.record_outputs(&outputs, |id| node.list_columns().contains(id));
         }
         let sort_ids: Vec<_> = order.iter().map(|item| item.column).chain(distinct_on.iter().copied()).collect();
         let sort_outputs = sort_ids.iter().flat_map(|id| outputs.iter().find(|output| output.0 == *id));

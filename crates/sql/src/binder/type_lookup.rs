@@ -49,9 +49,12 @@ impl TypeLookup {
     }
 
     /// Records the `outputs` of a query in which no row depends on another, so that a filter above it counts.
-    pub fn record_outputs(&mut self, outputs: &[(ColumnId, ScalarExpr)]) {
+    /// That does not hold for the columns of outer queries, which fail `is_input`.
+    pub fn record_outputs(&mut self, outputs: &[(ColumnId, ScalarExpr)], is_input: impl Fn(&ColumnId) -> bool) {
         for (id, expression) in outputs {
-            let source = expression.as_column().and_then(|source_id| self.columns.get(&source_id).copied());
+            let source = expression
+                .as_column()
+                .and_then(|source_id| self.columns.get(&source_id).copied().filter(|_| is_input(&source_id)));
             self.columns.extend(source.map(|source| (*id, source)));
         }
     }

@@ -88,6 +88,7 @@ fn only_a_query_that_no_ddl_changes_is_a_lookup_of_types() {
     }
     for query in [
         "SELECT nspname, count(typname) FROM pg_namespace n LEFT JOIN pg_type ON typnamespace = n.oid GROUP BY 1",
+        "SELECT (SELECT count(*) FROM (SELECT n.oid) o JOIN pg_type ON typnamespace = o.oid) FROM pg_namespace n",
         "SELECT nspname FROM pg_namespace n WHERE NOT EXISTS (SELECT FROM pg_type WHERE typnamespace = n.oid)",
         "SELECT typname FROM pg_type JOIN (SELECT oid FROM pg_namespace ORDER BY nspname LIMIT 1) n ON typnamespace = n.oid",
         "SELECT attname, typname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid JOIN pg_type t ON t.oid = atttypid
