@@ -395,6 +395,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C922: a position is resumable for only 10 s if a plain view changes twice in quick succession](bugs/C922-resume-lacks-intermediate-input.md)
 - [C940: a transaction that overlaps `ALTER PUBLICATION` stops a source at its next connection](bugs/C940-publication-change-fails-replay-check.md)
 - [C952: `ADD PRIMARY KEY` waits for a dead compute worker after its commit](bugs/C952-committed-ddl-waits-for-dead-worker.md)
+- [C1016: a `regclass` literal without `::regclass` is printed with the former name of its relation](bugs/C1016-uncast-regclass-literal-keeps-former-name.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -671,6 +672,9 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W941: a reverted `ALTER PUBLICATION` changes a table's row filter through another object](bugs/W941-brief-publication-changes-row-filter.md)
 - [W950: `CREATE TABLE AS` lists its own table in the system relations](bugs/W950-create-table-as-lists-its-table.md)
 - [W951: a cursor or a bound portal reads the settings of its start](bugs/W951-cursor-reads-settings-of-its-start.md)
+- [W1015: a listing of schemas counts as a lookup of types if a subquery forwards the outer column](bugs/W1015-forwarded-outer-column-counts-as-type-lookup.md)
+- [W1030: a dump adds an offset to a view's text or integer literal](bugs/W1030-dump-adds-offset-to-text-literal.md)
+- [W1031: a dump omits the offset of a view's folded `timestamptz` literal](bugs/W1031-dump-moves-folded-time-literals.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
