@@ -6,4 +6,6 @@
 
 **Cause, fix and cost.** Those of [W1030](W1030-dump-adds-offset-to-text-literal.md): the stored plan does not show an instant that was folded into an array or another value.
 
-**Test.** The view `by_list` of `a_dump_keeps_the_instants_of_literals_in_another_time_zone`.
+The plans are compared after their optimization, because a branch of a set operation keeps its untyped literal as an unused column.
+
+**Test.** The views `by_list` and `by_union` of `a_dump_keeps_the_instants_of_literals_in_another_time_zone`.

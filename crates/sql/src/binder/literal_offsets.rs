@@ -13,6 +13,7 @@ use super::catalog_reader::CatalogReader;
 use super::stored::BindSyntax;
 use crate::BindContext;
 use crate::definition::{has_local_time, list_distant_zones};
+use crate::optimizer::optimize;
 use crate::parser::{list_string_literals, parse_expression, parse_query};
 
 /// Returns the text of the default or check `stored` with an offset in each `timestamptz` literal.
@@ -44,7 +45,8 @@ pub(crate) fn add_query_offsets(catalog: &Catalog, view: &Item, text: &str, envi
         let context = BindContext { time_zone: zone, ..BindContext::default() };
         let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
         let (query, environment) = (parse_query(sql).ok()?, ViewEnvironment { time_zone, ..environment.clone() });
-        Some(binder.bind_stored_syntax(view, &query, &context, &environment).ok()?.plan)
+        // A branch of a set operation keeps its untyped literal as an unused column.
+        Some(optimize(binder.bind_stored_syntax(view, &query, &context, &environment).ok()?.plan, &Catalog::default()))
     })
 }
 
