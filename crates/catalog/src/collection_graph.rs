@@ -6,8 +6,8 @@ use std::time::Duration;
 use tidemark_repr::{CollectionId, NodeId, PartitionId, Timestamp};
 use tidemark_timeline::{CollectionGraph, FrontierSummary};
 
-use crate::Item;
 use crate::metadata::{Metadata, NodeStatus};
+use crate::{Catalog, Item};
 
 /// An input that is less than this behind the snapshot of a view, as after its own rebuild, is about to reach it.
 const MIN_INPUT_LAG_MS: u64 = 5000;
@@ -36,6 +36,28 @@ impl Metadata {
         inputs.flat_map(|item| self.list_partitions(item.id)).any(|input| {
             let nodes = self.get_replicas(input);
             !nodes.is_empty() && nodes.iter().all(|node| is_unavailable(input, *node))
+        })
+    }
+}
+
+impl Catalog {
+    /// See [`CollectionGraph::list_new_inputs`].
+    pub fn list_new_inputs(&self, after: Timestamp) -> impl Iterator<Item = (CollectionId, Timestamp)> {
+        // A statement can have moved to a definition that has ended before the leader has seen that move.
+        let ended_views = self.list_ended_items(after).filter(move |(item, _)| {
+            let is_new = item.renamed_at.max(item.revision.defined_at) > after;
+            item.is_plain_view()
+                && self.get_item(item.id).map_or(is_new, |current| current.dependencies != item.dependencies)
+        });
+        let ended_inputs =
+            ended_views.flat_map(|(item, ended_at)| item.dependencies.iter().map(move |id| (*id, ended_at)));
+        let changes = self.list_items().filter_map(move |item| {
+            let changed_at = item.renamed_at.max(if item.is_plain_view() { item.revision.defined_at } else { 0 });
+            (changed_at > after).then_some((item.id, changed_at))
+        });
+        changes.chain(ended_inputs).flat_map(|(id, changed_at)| {
+            let inputs = self.list_reachable_items(id, Item::is_plain_view).into_iter();
+            inputs.filter(|input| input.is_collection()).map(move |input| (input.id, changed_at))
         })
     }
 }
@@ -72,20 +94,7 @@ impl CollectionGraph for Metadata {
     }
 
     fn list_new_inputs(&self, after: Timestamp) -> impl Iterator<Item = (CollectionId, Timestamp)> {
-        // A resume also passes a definition that has ended before the leader has seen it.
-        let ended_views = self.catalog.list_ended_items(after).filter(|item| item.is_plain_view());
-        let ended_views = ended_views.map(|item| (item, item.renamed_at.max(item.revision.defined_at)));
-        let ended_inputs = ended_views.filter(move |(_, changed_at)| *changed_at > after);
-        let ended_inputs =
-            ended_inputs.flat_map(|(item, changed_at)| item.dependencies.iter().map(move |id| (*id, changed_at)));
-        let changes = self.catalog.list_items().filter_map(move |item| {
-            let changed_at = item.renamed_at.max(if item.is_plain_view() { item.revision.defined_at } else { 0 });
-            (changed_at > after).then_some((item.id, changed_at))
-        });
-        changes.chain(ended_inputs).flat_map(|(id, changed_at)| {
-            let inputs = self.catalog.list_reachable_items(id, Item::is_plain_view).into_iter();
-            inputs.filter(|input| input.is_collection()).map(move |input| (input.id, changed_at))
-        })
+        self.catalog.list_new_inputs(after)
     }
 
     fn list_view_replicas(&self) -> impl Iterator<Item = (CollectionId, impl Iterator<Item = (PartitionId, NodeId)>)> {

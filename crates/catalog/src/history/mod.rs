@@ -153,11 +153,11 @@ impl Catalog {
         self.history.since
     }
 
-    /// Lists the versions of items that have ended after `timestamp`, as far as the history has them.
-    pub(crate) fn list_ended_items(&self, timestamp: Timestamp) -> impl Iterator<Item = &Arc<Item>> {
+    /// Lists the versions of items that have ended after `timestamp` with their ends, as far as the history has them.
+    pub(crate) fn list_ended_items(&self, timestamp: Timestamp) -> impl Iterator<Item = (&Arc<Item>, Timestamp)> {
         let versions = self.history.versions.iter().rev().take_while(move |version| version.to > timestamp);
         versions.filter_map(|version| match &version.object {
-            ObjectVersion::Item(_, item) => item.as_ref(),
+            ObjectVersion::Item(_, Some(item)) => Some((item, version.to)),
             _ => None,
         })
     }

@@ -132,3 +132,18 @@ fn a_later_grant_to_a_view_owner_does_not_cover_a_replaced_input() {
         }
     }
 }
+
+#[test]
+fn the_former_input_of_an_old_nested_view_is_a_new_input() {
+    let mut session = Session::new();
+    session.execute("CREATE VIEW staging AS SELECT id FROM carriers; CREATE VIEW report AS SELECT 0 AS id").unwrap();
+    let after = session.catalog.get_change_timestamp();
+    session.execute("ALTER VIEW staging OWNER TO postgres; COMMENT ON VIEW staging IS 'unchanged'").unwrap();
+    assert_eq!(session.catalog.list_new_inputs(after).count(), 0);
+    session.execute("CREATE OR REPLACE VIEW report AS TABLE staging").unwrap();
+    session.execute("CREATE OR REPLACE VIEW staging AS SELECT carrier AS id FROM shipments").unwrap();
+    let inputs = Vec::from_iter(session.catalog.list_new_inputs(after).map(|(id, _)| id));
+    for name in ["carriers", "shipments"] {
+        assert!(inputs.contains(&session.get_item(name).id), "{name} has no hold");
+    }
+}
