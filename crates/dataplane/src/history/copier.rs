@@ -287,9 +287,15 @@ pub(super) fn list_gaps(
 ) -> Vec<Range<Timestamp>> {
     let mut gaps = Vec::new();
     // A restore brings history from before the creation of its relation. Earlier releases did not store its start.
-    let item = catalog.get_item(collection).filter(|item| kind == RetainedTimes::Certain && item.retention_start == 0);
-    let mut lower = item.map_or(0, |item| item.created_at).max(since);
-    for interval in files.list_intervals() {
+    // A copy is filled from the oldest time on, and was compared at the upgrade, so one that has any of it has that start.
+    let (item, intervals) =
+        (catalog.get_item(collection).filter(|item| item.retention_start == 0), files.list_intervals());
+    let start = item.and_then(|item| match kind {
+        RetainedTimes::Certain => Some(item.created_at),
+        RetainedTimes::Possible => intervals.first().map(|first| first.start).filter(|start| *start < item.created_at),
+    });
+    let mut lower = start.unwrap_or(0).max(since);
+    for interval in intervals {
         if lower < interval.start {
             gaps.extend(catalog.list_retained_parts(collection, lower..interval.start, kind));
         }
@@ -344,4 +350,37 @@ pub async fn has_uploaded_files(client: &HistoryClient, target: HistorySource, f
     let is_readable =
         |times: &Range<Timestamp>| intervals.iter().any(|outer| outer.start <= times.start && times.end <= outer.end);
     expected.list_intervals().iter().all(is_readable)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_catalog::{CatalogOp, Item, ItemKind, QualifiedName, RestoreStep, build_source_table};
+
+    use super::*;
+
+    #[test]
+    fn a_restored_history_without_a_stored_start_is_complete_in_a_copy_that_has_it() {
+        let (mut source, name) = (Catalog::default(), QualifiedName { schema: "public".into(), item: "docks".into() });
+        source.apply(&build_source_table(&name, "postgres", Vec::new(), Vec::new()).unwrap(), 100).unwrap();
+        let mut item = Item::clone(source.find_item("public", "docks").unwrap());
+        let ItemKind::Table(table) = &mut item.kind else { panic!("docks is no table") };
+        table.retain_history_ms = 1_000_000;
+        let mut catalog = Catalog::default();
+        for step in [source.build_restore_start(), RestoreStep::AddItem(item.into()), RestoreStep::Finish] {
+            catalog.apply(&CatalogOp::Restore { backup_timestamp: 200, step }, 300).unwrap();
+        }
+        let partition = PartitionId::new(catalog.find_item("public", "docks").unwrap().id, 0);
+        let count_gaps = |intervals: &[(Timestamp, Timestamp)]| {
+            let mut files = FileSet::default();
+            for &(since, upper) in intervals {
+                for extent in [Extent::new_snapshot(since), Extent::new_changes(since + 1..upper)] {
+                    files.insert_file(Arc::new(HistoryFile { partition, extent, byte_count: 1, path: "".into() }));
+                }
+            }
+            list_gaps(&files, &catalog, partition.collection, 0, RetainedTimes::Possible).len()
+        };
+        assert_eq!(count_gaps(&[(100, 201), (300, 400)]), 0);
+        assert_eq!(count_gaps(&[(100, 150), (300, 400)]), 1);
+        assert_eq!(count_gaps(&[(300, 400)]), 1);
+    }
 }
