@@ -395,6 +395,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C922: a position is resumable for only 10 s if a plain view changes twice in quick succession](bugs/C922-resume-lacks-intermediate-input.md)
 - [C940: a transaction that overlaps `ALTER PUBLICATION` stops a source at its next connection](bugs/C940-publication-change-fails-replay-check.md)
 - [C952: `ADD PRIMARY KEY` waits for a dead compute worker after its commit](bugs/C952-committed-ddl-waits-for-dead-worker.md)
+- [C1000: a position is resumable for only 10 s if a plain view moves to another one that is replaced right afterwards](bugs/C1000-resume-lacks-former-input-of-nested-view.md)
+- [C1001: in a deployment that 86331099 has restored, restarted ingest workers never replace a dead one](bugs/C1001-restored-deployment-cannot-replace-dead-worker.md)
 - [C1016: a `regclass` literal without `::regclass` is printed with the former name of its relation](bugs/C1016-uncast-regclass-literal-keeps-former-name.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
