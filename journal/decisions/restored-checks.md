@@ -109,3 +109,9 @@ With that flag, 146 of 149 end-to-end tests of DDL, privileges and dumps passed.
 unused time zone, or in which of two equal columns it reads. The comparison is too strict for that case, and no session of the checker repeats a definition.
 
 Still without fault coverage: PostgreSQL sources, default privileges, settings of roles, `COMMENT`, `timestamp(p)`, the reservation of `CREATE TABLE AS` beside a feed, and the operator's overrides.
+
+## The oracle of rewound catalogs
+
+`a_rewound_catalog_is_that_of_its_time_or_refuses_the_query` draws new cases in each run, and failed once. A role had lacked `USAGE` on a schema for a moment while a view had its former definition.
+After the eviction of that revocation, it could read that moment. The role could read the same definition at the oldest kept time, so nothing is revealed, and the server is unchanged. The oracle now accepts a plan in
+place of 42501 only at an evicted time, and only if it equals the role's plan at the oldest kept time. 5,760 further cases pass.

@@ -46,5 +46,5 @@ fn build_limit_error(subject: &str, limit_name: &str, limit: usize) -> SqlError 
 
 /// Returns the wall-clock time in microseconds since the Unix epoch.
 fn read_clock_us() -> i64 {
-    std::time::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as i64)
+    tidemark_runtime::process::read_wall_clock().as_micros() as i64
 }

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use tidemark_catalog::{Catalog, CatalogOp, MAX_HISTORY_BYTES};
-use tidemark_repr::{SqlResult, Timestamp};
+use tidemark_repr::{SqlResult, SqlState, Timestamp};
 use tidemark_sql::{BindContext, bind, build_system_rows, parse};
 
 use super::Session;
@@ -65,6 +65,7 @@ proptest! {
         let (current, mut compacted) = (&session.catalog, session.catalog.clone());
         let since = catalogs[evicted_count].get_change_timestamp();
         compacted.apply(&CatalogOp::CompactHistory { since }, 0).unwrap();
+        let oldest_kept = catalogs[evicted_count].clone().with_privileges_of(current);
         catalogs.dedup_by_key(|catalog| catalog.get_change_timestamp());
         for expected in catalogs {
             let timestamp = expected.get_change_timestamp();
@@ -73,7 +74,12 @@ proptest! {
             for query in ["TABLE loads", "TABLE back.loads", "SELECT current_schemas(false)", "SELECT 'back'::regnamespace::oid"] {
                 let plan = format_plan(&rewound, query, Some(timestamp)).ok();
                 if plan.is_some() || timestamp >= since {
-                    prop_assert_eq!(plan, format_plan(&expected, query, None).ok(), "{} at {}", query, timestamp);
+                    let expected_plan = format_plan(&expected, query, None).or_else(|error| {
+                        // An evicted revocation need not hide a former definition that the role could read later.
+                        let is_revoked = timestamp < since && error.state == SqlState::INSUFFICIENT_PRIVILEGE;
+                        if is_revoked { format_plan(&oldest_kept, query, None) } else { Err(error) }
+                    });
+                    prop_assert_eq!(plan, expected_plan.ok(), "{} at {}", query, timestamp);
                 }
             }
         }
