@@ -115,3 +115,14 @@ Still without fault coverage: PostgreSQL sources, default privileges, settings o
 `a_rewound_catalog_is_that_of_its_time_or_refuses_the_query` draws new cases in each run, and failed once. A role had lacked `USAGE` on a schema for a moment while a view had its former definition.
 After the eviction of that revocation, it could read that moment. The role could read the same definition at the oldest kept time, so nothing is revealed, and the server is unchanged. The oracle now accepts a plan in
 place of 42501 only at an evicted time, and only if it equals the role's plan at the oldest kept time. 5,760 further cases pass.
+
+## A planted bug that kept its run from starting
+
+`stored-view-after-write` also hid the relations that a transaction has defined. The new `TableAlterer` session then never succeeded, so no seed got as far as the check of its history. The bug now affects only the
+views of written tables, as its name says.
+
+## A paced step on starved cores
+
+`the_coordinator_splits_an_expensive_view_and_shows_its_measurements` failed once at a load average of about 200, and 5 of 5 times with five copies on two cores: the view had split, but `paced_ms` stayed 0. A step counts
+only if a cut has waited for it, and no cut waits for a view that lags. A higher pace limit alone changed nothing, because the test kept writing to a view that was behind. It now also reads the view after each write.
+Its assertions are unchanged.

@@ -149,7 +149,8 @@ async fn a_dead_worker_rebuilds_only_its_partitions() {
 
 #[tokio::test]
 async fn the_coordinator_splits_an_expensive_view_and_shows_its_measurements() {
-    let (_cluster, client) = start_cluster(&[]).await;
+    // A step is paced only if it ends within this limit, which must therefore not depend on the machine's speed.
+    let (_cluster, client) = start_cluster(&["--set=coordinator.pace-limit=5s"]).await;
     for sql in [
         "CREATE MATERIALIZED VIEW cheap AS SELECT 1 / (count(*) - 100) AS rate FROM shipments",
         "CREATE MATERIALIZED VIEW expensive AS SELECT id, sum(n) FROM scans, generate_series(weight, weight + 599) n GROUP BY id",
@@ -162,6 +163,8 @@ async fn the_coordinator_splits_an_expensive_view_and_shows_its_measurements() {
     // Each step costs more than the pause between two writes, so the view needs far more than the 0.2 cores of a split.
     wait_until(async || {
         query_rows(&client, "UPDATE scans SET weight = weight + 1").await;
+        // No cut waits for a view that lags, and further writes would keep it behind.
+        query_rows(&client, "SELECT count(*) FROM expensive").await;
         let rows = query_rows(&client, &sql).await;
         let state = query_rows(&client, "TABLE tidemark.view_statistics; TABLE tidemark.operations").await;
         if rows == ["t|1000|t|t|t|t|NULL"] {

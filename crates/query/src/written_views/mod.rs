@@ -53,7 +53,7 @@ impl<S: ReadSource> ReadSource for WrittenViewSource<'_, S> {
         peeks: Vec<Peek>,
         rebuild_peeks: RebuildPeeks<'_>,
     ) -> SqlResult<Vec<RowBatch>> {
-        let has_changes = self.transaction.has_uncommitted_changes() && !planted::is_active("stored-view-after-write");
+        let has_changes = self.transaction.has_uncommitted_changes();
         if has_changes && peeks.iter().any(|peek| self.is_answered_locally(context.catalog, peek)) {
             let without_lookups = || peeks.into_iter().map(|peek| KeyedPeek { peek, lookup: None }).collect();
             return Box::pin(self.answer_round(context, rebuild_peeks().unwrap_or_else(without_lookups))).await;
@@ -74,7 +74,9 @@ impl<'a, S: ReadSource> WrittenViewSource<'a, S> {
     fn is_answered_locally(&self, catalog: &Catalog, peek: &Peek) -> bool {
         let collection = peek.partition.collection;
         self.transaction.has_defined(catalog, collection)
-            || find_definition(catalog, collection).is_some() && self.is_written(catalog, collection)
+            || find_definition(catalog, collection).is_some()
+                && self.is_written(catalog, collection)
+                && !planted::is_active("stored-view-after-write")
     }
 
     /// Returns whether `collection` is a written table or depends on one.
