@@ -1,0 +1,12 @@
+# C1032: steady temporary tables upstream halt a whole source that has a `regtype` column
+
+**Found by** a test of sources on real processes. It is a remainder of C851, and 86331099 has it too.
+
+**How it shows.** One upstream session replaces a temporary table about 70 times per second (45 suffice). No transaction arrives in any table for as long as that lasts: 1 of 1,365
+orders after 19 s, with 106 table snapshots. The status is `running` without an error. The source catches up once the load ends. `ON COMMIT DROP` did not trigger it. The same halt
+was seen once with a `regclass` column, while the upstream steadily dropped and created an unlogged table.
+
+**Cause.** `object_names` in `crates/source/src/postgres/describe.sql` hashes all of `pg_type`, including the row types of temporary tables. `StreamReader::reach_position` runs
+`check_schema` before it queues a finished snapshot. `list_stale_tables` then finds another hash, and the snapshot is discarded.
+
+**Status.** Open. `tests/known_issues/upstream_ddl_starves_snapshot.py` shows it.
