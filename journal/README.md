@@ -398,6 +398,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1000: a position is resumable for only 10 s if a plain view moves to another one that is replaced right afterwards](bugs/C1000-resume-lacks-former-input-of-nested-view.md)
 - [C1001: in a deployment that 86331099 has restored, restarted ingest workers never replace a dead one](bugs/C1001-restored-deployment-cannot-replace-dead-worker.md)
 - [C1016: a `regclass` literal without `::regclass` is printed with the former name of its relation](bugs/C1016-uncast-regclass-literal-keeps-former-name.md)
+- [C1032: steady temporary tables upstream halt a whole source that has a `regtype` column](bugs/C1032-upstream-ddl-starves-snapshot.md)
+- [C1034: upstream commands that change no row cause snapshots](bugs/C1034-column-grant-stalls-source.md)
 - [C1045: two runs of a simulator seed differ (a bug of the simulation)](bugs/C1045-session-times-escape-the-simulator.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
