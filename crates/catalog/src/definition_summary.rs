@@ -234,11 +234,13 @@ impl Catalog {
                 let is_allowed = previous.check_view_input(reader, input).is_ok();
                 let denied_until = if is_allowed { previous.find_denied_until(input).min(until) } else { until };
                 summary.inputs.remove(&input.id);
-                if denied_until > 0 {
+                let successor = successors.get(&input.get_ordinal());
+                // The privileges on a table's successor can still change, and decide at its own drop.
+                if denied_until > 0 && !(successor.is_some() && input.as_table().is_some()) {
                     summary.insert_input(input.id, denied_until);
                     summary.insert_input(input.get_first_id(), denied_until);
                 }
-                if let Some(successor) = successors.get(&input.get_ordinal()) {
+                if let Some(successor) = successor {
                     summary.insert_input(*successor, until);
                 }
                 // A later revocation from the same owner covers what it has read through the dropped view.

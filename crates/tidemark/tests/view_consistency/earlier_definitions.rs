@@ -120,6 +120,33 @@ async fn an_evicted_change_of_an_owner_or_a_schema_ends_an_idle_subscription() {
 }
 
 #[tokio::test]
+async fn a_grant_after_an_added_primary_key_outlasts_the_drop_of_its_table() {
+    let (cluster, operator) = start_with_statements(&[SCHEMA]).await;
+    query_rows(&operator, "CREATE TABLE payroll AS TABLE scans; GRANT SELECT ON payroll TO analyst").await;
+    let analyst = connect_with_search_path(&cluster, "analyst", "public").await;
+    let views = [("revoked", "scans"), ("granted", "payroll")];
+    let timestamp = commit_write(&analyst, &views.map(|(name, input)| define_view(name, input)).join(";")).await;
+    run_statements(&analyst, &[&define_view("revoked", "loads"), &define_view("granted", "loads")]).await;
+    let statements = [
+        "REVOKE SELECT ON scans, payroll FROM analyst",
+        "ALTER TABLE scans ADD PRIMARY KEY (id)",
+        "ALTER TABLE payroll ADD PRIMARY KEY (id)",
+        "GRANT SELECT ON payroll TO analyst",
+    ];
+    run_statements(&operator, &statements).await;
+    for step_index in 0..3 {
+        match step_index {
+            1 => drop(query_rows(&operator, "DROP TABLE scans, payroll").await),
+            2 => evict_catalog_history(&operator).await,
+            _ => {}
+        }
+        let (state, message) = query_error(&analyst, &format!("TABLE revoked AS OF {timestamp}")).await;
+        assert!(["42501", "72000"].contains(&&*state), "step {step_index}: {state} {message}");
+        assert_eq!(query_rows(&analyst, &format!("TABLE granted AS OF {timestamp}")).await, ["1|0.1"]);
+    }
+}
+
+#[tokio::test]
 async fn a_revocation_outlasts_the_drop_of_a_table_that_has_got_a_primary_key() {
     let (cluster, operator) = start_with_statements(&[SCHEMA]).await;
     let tables = "CREATE TABLE payroll AS TABLE scans; GRANT SELECT ON payroll TO analyst";
