@@ -399,6 +399,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1001: in a deployment that 86331099 has restored, restarted ingest workers never replace a dead one](bugs/C1001-restored-deployment-cannot-replace-dead-worker.md)
 - [C1016: a `regclass` literal without `::regclass` is printed with the former name of its relation](bugs/C1016-uncast-regclass-literal-keeps-former-name.md)
 - [C1032: steady temporary tables upstream halt a whole source that has a `regtype` column](bugs/C1032-upstream-ddl-starves-snapshot.md)
+- [C1033: a `REVOKE` at the time of `ADD PRIMARY KEY` outlasts a later `GRANT`](bugs/C1033-revoke-at-added-key-outlasts-grant.md)
 - [C1034: upstream commands that change no row cause snapshots](bugs/C1034-column-grant-stalls-source.md)
 - [C1045: two runs of a simulator seed differ (a bug of the simulation)](bugs/C1045-session-times-escape-the-simulator.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
