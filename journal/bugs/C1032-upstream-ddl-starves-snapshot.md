@@ -10,3 +10,12 @@ was seen once with a `regclass` column, while the upstream steadily dropped and 
 `check_schema` before it queues a finished snapshot. `list_stale_tables` then finds another hash, and the snapshot is discarded.
 
 **Status.** Open. `tests/known_issues/upstream_ddl_starves_snapshot.py` shows it.
+With a column list in the publication that omits the column, the source follows the same load.
+
+**Fixes that were considered, and not implemented.**
+
+| Change | Risk |
+|---|---|
+| Queue a pending snapshot whatever its hash, as W730 does for watched relations | A `regtype` prints the current name even under `REPEATABLE READ` (seen on PostgreSQL 15). A rename during the read could give a snapshot both names |
+| Omit the row types of temporary tables from the hash, and rely on `WatchedRelations` | A stored OID without a type prints as a number until a temporary table takes that OID (seen on PostgreSQL 15). The source would keep the number. `regclass` has that gap already, and its halt would remain |
+| Hash those row types separately, and ignore only that hash for a pending snapshot | The most promising: no snapshot is omitted, and the first risk is limited to temporary names. It needs a new stored field, which `adopt_definitions` must not overwrite for that table. The halt with `regclass` would remain |
