@@ -9,6 +9,6 @@
 **Fix.** Binding decides the type of every literal.
 
 **Cost.** Each read of `tidemark.definitions` binds a view with a date or a local time three times, and as often again for each such string while a `timestamptz` among them lacks its offset.
-`pg_dump` reads that relation once per view, so this is quadratic. It was not measured.
+`pg_dump` reads that relation once per view, so this was quadratic until [C1051](C1051-dump-binds-all-views-for-each-view.md).
 
 **Test.** The view `by_notes` of `a_dump_keeps_the_instants_of_literals_in_another_time_zone`.

@@ -150,6 +150,8 @@ async fn a_dump_keeps_the_instants_of_literals_in_another_time_zone() {
         CREATE VIEW by_notes AS SELECT id FROM scans WHERE at >= '2020-01-01' AND note IN ('2020-01-01', '2020-02-01');
         CREATE VIEW by_list AS SELECT id FROM scans WHERE at IN ('2020-01-01 08:00', '2020-01-02');
         CREATE VIEW by_union AS SELECT count(*) FROM (SELECT at FROM scans INTERSECT SELECT '2020-01-01 08:00') AS times;
+        CREATE VIEW by_greatest AS SELECT id FROM scans WHERE id = 1
+            AND at >= greatest(timestamptz '2020-01-01 06:00', timestamptz '2020-01-01');
         CREATE VIEW by_cast AS SELECT id FROM scans WHERE at::date = '2020-01-01 08:00'::timestamptz::date;
         CREATE MATERIALIZED VIEW listed AS SELECT id FROM scans WHERE at = ANY ('{2020-01-01 08:00}')";
     query_rows(&client, schema).await;
@@ -159,7 +161,7 @@ async fn a_dump_keeps_the_instants_of_literals_in_another_time_zone() {
         run_program("psql", &[&url, "-Xqb", "-v", "ON_ERROR_STOP=1", "-f", &path]).unwrap();
         let (loaded, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
         tokio::spawn(connection);
-        for view in ["by_day", "by_note", "by_notes", "by_list", "by_union", "by_cast", "listed"] {
+        for view in ["by_day", "by_note", "by_notes", "by_list", "by_union", "by_greatest", "by_cast", "listed"] {
             assert_eq!(
                 query_rows(&loaded, &format!("SET TIME ZONE 'UTC'; TABLE {view}")).await,
                 ["1"],

@@ -149,8 +149,7 @@ async fn a_dead_worker_rebuilds_only_its_partitions() {
 
 #[tokio::test]
 async fn the_coordinator_splits_an_expensive_view_and_shows_its_measurements() {
-    // A step is paced only if it ends within this limit, which must therefore not depend on the machine's speed.
-    let (_cluster, client) = start_cluster(&["--set=coordinator.pace-limit=5s"]).await;
+    let (_cluster, client) = start_cluster(&[]).await;
     for sql in [
         "CREATE MATERIALIZED VIEW cheap AS SELECT 1 / (count(*) - 100) AS rate FROM shipments",
         "CREATE MATERIALIZED VIEW expensive AS SELECT id, sum(n) FROM scans, generate_series(weight, weight + 599) n GROUP BY id",

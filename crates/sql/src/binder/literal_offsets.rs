@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use tidemark_catalog::{Catalog, Item, StoredExpr, ViewEnvironment};
 use tidemark_repr::work::charge_rows;
@@ -22,32 +23,40 @@ pub(super) fn add_expression_offsets<'a>(
     stored: &'a StoredExpr,
     bind_syntax: &impl BindSyntax,
 ) -> Cow<'a, str> {
-    let (literals, context) = (list_local_times(&stored.sql), BindContext::default());
-    if literals.is_empty() {
+    let context = BindContext::default();
+    if list_local_times(&stored.sql).is_empty() {
         return Cow::Borrowed(&stored.sql);
     }
     let binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
     let Some(zone) = binder.find_expression_zone(stored, bind_syntax) else { return Cow::Borrowed(&stored.sql) };
-    Cow::Owned(rewrite_literals(&stored.sql, literals, zone, |sql, literal_zone| {
+    let rewritten = rewrite_literals(&stored.sql, zone, |sql, literal_zone| {
         let context = BindContext { literal_time_zone: Some(literal_zone), ..BindContext::default() };
         let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
         bind_syntax(&mut binder, &parse_expression(sql).ok()?).ok()
-    }))
+    });
+    rewritten.map_or(Cow::Borrowed(&stored.sql), Cow::Owned)
 }
 
 /// Returns `text`, the query of `view` in `environment`, with an offset in each `timestamptz` literal.
-pub(crate) fn add_query_offsets(catalog: &Catalog, view: &Item, text: &str, environment: &ViewEnvironment) -> String {
-    let (literals, zone) = (list_local_times(text), environment.time_zone);
-    if literals.is_empty() {
+pub(crate) fn add_query_offsets(
+    catalog: &Catalog,
+    view: &Arc<Item>,
+    text: &str,
+    environment: &ViewEnvironment,
+) -> String {
+    let zone = environment.time_zone;
+    if list_local_times(text).is_empty() {
         return text.to_owned();
     }
-    rewrite_literals(text, literals, zone, |sql, time_zone| {
+    let bind_text = |sql: &str, time_zone| {
         let context = BindContext { time_zone: zone, ..BindContext::default() };
         let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
         let (query, environment) = (parse_query(sql).ok()?, ViewEnvironment { time_zone, ..environment.clone() });
         // A branch of a set operation keeps its untyped literal as an unused column.
         Some(optimize(binder.bind_stored_syntax(view, &query, &context, &environment).ok()?.plan, &Catalog::default()))
-    })
+    };
+    super::offset_cache::ensure_text(view, || rewrite_literals(text, zone, bind_text))
+        .unwrap_or_else(|| text.to_owned())
 }
 
 /// Returns the range and the value of each string of `sql` that can be a `timestamptz` without an offset.
@@ -58,34 +67,38 @@ fn list_local_times(sql: &str) -> Vec<(Range<usize>, String)> {
 }
 
 /// Only binding decides the type of a string. It is a `timestamptz` if the offset changes the result of `bind_text` for
-/// literals of another zone, but not for those of `zone`.
+/// literals of another zone, but not for those of `zone`. Returns `None` if `sql` does not bind.
 fn rewrite_literals<T: PartialEq>(
     sql: &str,
-    literals: Vec<(Range<usize>, String)>,
     zone: TimeZone,
     bind_text: impl Fn(&str, TimeZone) -> Option<T>,
-) -> String {
+) -> Option<String> {
     let [western_zone, eastern_zone] = list_distant_zones();
     let bind_in_zones = |sql: &str| {
         charge_rows(sql.len());
         [zone, western_zone, eastern_zone].map(|literal_zone| bind_text(sql, literal_zone))
     };
     let (mut rewritten, mut current) = (sql.to_owned(), bind_in_zones(sql));
-    for (range, text) in literals.into_iter().rev() {
-        if current.iter().all(|result| *result == current[0]) {
-            break;
-        }
-        for literal in format_with_offsets(&text, zone) {
-            let mut sql = rewritten.clone();
-            sql.replace_range(range.clone(), &literal);
-            let candidate = bind_in_zones(&sql);
-            if candidate[0] == current[0] && candidate != current {
-                (rewritten, current) = (sql, candidate);
-                break;
+    current[0].as_ref()?;
+    // Folding can hide the effect of a literal until another one has its offset. Each further pass follows a rewritten literal.
+    let mut needs_pass = true;
+    while std::mem::take(&mut needs_pass) {
+        for (range, text) in list_local_times(&rewritten).into_iter().rev() {
+            if current.iter().all(|result| *result == current[0]) {
+                return Some(rewritten);
+            }
+            for literal in format_with_offsets(&text, zone) {
+                let mut sql = rewritten.clone();
+                sql.replace_range(range.clone(), &literal);
+                let candidate = bind_in_zones(&sql);
+                if candidate[0] == current[0] && candidate != current {
+                    (rewritten, current, needs_pass) = (sql, candidate, true);
+                    break;
+                }
             }
         }
     }
-    rewritten
+    Some(rewritten)
 }
 
 fn list_instant_types() -> impl Iterator<Item = ScalarType> {

@@ -25,6 +25,7 @@ mod literal_casts;
 mod literal_names;
 mod literal_offsets;
 mod names;
+mod offset_cache;
 mod order;
 mod parameters;
 mod postponement;

@@ -40,8 +40,17 @@ fn format_objects(catalog: &Catalog) -> String {
 
 /// Returns the plan of `query` for the role `clerk`. It must be known to hold at `checked_timestamp`.
 fn format_plan(catalog: &Catalog, query: &str, checked_timestamp: Option<Timestamp>) -> SqlResult<String> {
+    format_role_plan(catalog, "clerk", query, checked_timestamp)
+}
+
+fn format_role_plan(
+    catalog: &Catalog,
+    role: &str,
+    query: &str,
+    checked_timestamp: Option<Timestamp>,
+) -> SqlResult<String> {
     let search_path = ["front", "back"].map(String::from).to_vec();
-    let context = BindContext { user: catalog.identify_role("clerk").unwrap(), search_path, ..BindContext::default() };
+    let context = BindContext { user: catalog.identify_role(role).unwrap(), search_path, ..BindContext::default() };
     let bound = bind(catalog, &context, &parse(query)?[0], &[])?;
     checked_timestamp.map_or(Ok(()), |timestamp| catalog.check_recorded(&bound.read_set, timestamp))?;
     Ok(format!("{:?}", bound.plan))
@@ -75,8 +84,14 @@ proptest! {
                 let plan = format_plan(&rewound, query, Some(timestamp)).ok();
                 if plan.is_some() || timestamp >= since {
                     let expected_plan = format_plan(&expected, query, None).or_else(|error| {
-                        // An evicted revocation need not hide a former definition that the role could read later.
-                        let is_revoked = timestamp < since && error.state == SqlState::INSUFFICIENT_PRIVILEGE;
+                        // The open bug X1052: an evicted revocation does not hide a definition that the role could read later.
+                        let is_kept = |name: &str| {
+                            let plan_name = |catalog| format_role_plan(catalog, "postgres", name, None).ok();
+                            plan_name(&expected).is_some() && plan_name(&expected) == plan_name(&oldest_kept)
+                        };
+                        let is_revoked = timestamp < since
+                            && error.state == SqlState::INSUFFICIENT_PRIVILEGE
+                            && (is_kept("TABLE front.loads") || is_kept("TABLE back.loads"));
                         if is_revoked { format_plan(&oldest_kept, query, None) } else { Err(error) }
                     });
                     prop_assert_eq!(plan, expected_plan.ok(), "{} at {}", query, timestamp);
