@@ -8,4 +8,4 @@
 
 **Cost.** Up to 16 MiB. The first read after a change still binds that view three times per literal.
 
-**Test.** None, because only a duration shows it. The find's script passes.
+**Test.** The unit test of that file covers the cache, but not its use, which only a duration shows. The find's script passes.

@@ -35,3 +35,23 @@ pub(super) fn ensure_text(view: &Arc<Item>, rewrite_text: impl FnOnce() -> Optio
     cache.entries.insert(key, (Arc::downgrade(view), text.clone()));
     Some(text)
 }
+
+#[cfg(test)]
+mod tests {
+    use tidemark_catalog::{Catalog, QualifiedName, build_source_table};
+
+    use super::*;
+
+    #[test]
+    fn a_text_is_computed_once_for_each_version_of_an_item() {
+        let (mut catalog, name) = (Catalog::default(), QualifiedName { schema: "public".into(), item: "docks".into() });
+        catalog.apply(&build_source_table(&name, "postgres", Vec::new(), Vec::new()).unwrap(), 1).unwrap();
+        let mut item = Arc::new(Item::clone(catalog.find_item("public", "docks").unwrap()));
+        assert_eq!(ensure_text(&item, || None), None);
+        assert_eq!(ensure_text(&item, || Some("first".into())).unwrap(), "first");
+        assert_eq!(ensure_text(&item, || panic!("the text is computed again")).unwrap(), "first");
+        // The catalog changes an item in this way, also if it has the only strong pointer.
+        Arc::make_mut(&mut item).renamed_at = 2;
+        assert_eq!(ensure_text(&item, || Some("second".into())).unwrap(), "second");
+    }
+}
