@@ -402,6 +402,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1033: a `REVOKE` at the time of `ADD PRIMARY KEY` outlasts a later `GRANT`](bugs/C1033-revoke-at-added-key-outlasts-grant.md)
 - [C1034: upstream commands that change no row cause snapshots](bugs/C1034-column-grant-stalls-source.md)
 - [C1045: two runs of a simulator seed differ (a bug of the simulation)](bugs/C1045-session-times-escape-the-simulator.md)
+- [C1051: `pg_dump` rewrites the time literals of all views for each view that it dumps](bugs/C1051-dump-binds-all-views-for-each-view.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -681,6 +682,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1015: a listing of schemas counts as a lookup of types if a subquery forwards the outer column](bugs/W1015-forwarded-outer-column-counts-as-type-lookup.md)
 - [W1030: a dump adds an offset to a view's text or integer literal](bugs/W1030-dump-adds-offset-to-text-literal.md)
 - [W1031: a dump omits the offset of a view's folded `timestamptz` literal](bugs/W1031-dump-moves-folded-time-literals.md)
+- [W1050: a dump omits the offset of a `timestamptz` literal whose effect depends on another literal](bugs/W1050-dump-omits-offset-of-dependent-literal.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
@@ -714,6 +716,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [X821: the error of a view's intermediate definition quotes a hidden value](bugs/X821-intermediate-definition-quotes-a-hidden-value.md)
 - [X837: After `ADD PRIMARY KEY` and a rename, a `REVOKE` no longer covers the history of another role's view](bugs/X837-rename-after-added-key-bypasses-revoke.md)
 - [X916: after `ADD PRIMARY KEY`, dropping the table undoes a `REVOKE` for the history of another role's view](bugs/X916-drop-after-added-key-undoes-revoke.md)
+- [X1052: after an eviction, a role reads a replaced definition at a time when it lacked access](bugs/X1052-evicted-revocation-exposes-replaced-definition.md)
 - [The available memory of a cgroup is overestimated](bugs/cgroup-memory-is-overestimated.md)
 - [An unreadable log entry gives a result that openraft forbids](bugs/empty-read-violates-raft-contract.md)
 - [A file size limit ends the node](bugs/file-size-limit-ends-node.md)
