@@ -33,10 +33,12 @@ impl Eviction {
         limit_bytes: usize,
     ) -> Option<(Timestamp, Changes)> {
         let since = replica.store.get_since().max(replica.get_evicted_since());
-        let upper = last_timestamp.min(self.compaction.revocable_before) + 1;
-        if upper <= since + 1 {
+        let last_timestamp = last_timestamp.min(self.compaction.revocable_before);
+        // The since of a dropped table is `Timestamp::MAX`.
+        if last_timestamp <= since {
             return None;
         }
+        let upper = last_timestamp + 1;
         let mut changes = replica.store.get_changes(since, limit_bytes).ok()?;
         changes.batches.retain(|batch| batch.timestamp < upper);
         changes.upper = changes.upper.min(upper);
@@ -168,5 +170,13 @@ mod tests {
         let eviction = Eviction::new(vec![replica.clone()], Arc::new(Compaction::new(holds, 19)));
         assert!(eviction.revoke_changes(usize::MAX));
         assert_eq!(replica.get_evicted_since(), 7);
+    }
+
+    #[test]
+    fn a_dropped_table_has_no_changes_to_evict() {
+        let replica = Replica::new(PartitionId::new(CollectionId(1), 0), Arc::new(Partition::new(vec![0], 1)));
+        replica.evict_changes(Timestamp::MAX);
+        let compaction = Compaction::new(vec![Hold::new_global(HoldKind::Standing, 19)], 19);
+        assert_eq!(Eviction::new(vec![Arc::new(replica)], Arc::new(compaction)).drop_archived_changes(100), 100);
     }
 }
