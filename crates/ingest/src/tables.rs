@@ -46,6 +46,12 @@ pub struct Table {
 }
 
 impl Table {
+    /// Returns the bytes of the rows and of their history.
+    pub fn get_byte_size(&self) -> u64 {
+        let stats = self.store.get_stats();
+        (stats.live_bytes + stats.changelog_bytes) as u64
+    }
+
     fn read_current_row(&self, key: &Key) -> Option<Row> {
         let selection = Selection::for_key(&self.key_columns, key.clone());
         // Compaction always keeps `upper - 1` readable.
@@ -254,22 +260,28 @@ impl Tables {
         BulkWrite { tables: Self { tables, ..Self::default() }, timestamp, writes }
     }
 
-    /// Ends the detachment, and applies the deferred writes.
+    /// Ends the detachment, and applies the deferred writes. Returns the bytes of the partitions that were dropped
+    /// meanwhile, with their deferred writes.
     pub fn attach_partitions(
         &mut self,
         AppliedBulkWrite(applied): AppliedBulkWrite,
         scheduler: &mut impl SliceScheduler,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<u64> {
+        let mut dropped_bytes = 0;
         for (partition, applied_table) in applied.tables {
             let deferred_writes = self.deferred_writes.remove(&partition).expect("the partition is detached");
-            // It may have been dropped meanwhile.
-            let Some(table) = self.tables.get_mut(&partition) else { continue };
+            let Some(table) = self.tables.get_mut(&partition) else {
+                let writes = deferred_writes.iter().flat_map(|(_, writes)| writes);
+                dropped_bytes += writes.map(|writes| writes.changes.get_byte_size() as u64).sum::<u64>();
+                dropped_bytes += applied_table.get_byte_size();
+                continue;
+            };
             *table = applied_table;
             for (timestamp, writes) in deferred_writes {
                 self.apply_writes(partition, timestamp, writes, scheduler)?;
             }
         }
-        Ok(())
+        Ok(dropped_bytes)
     }
 
     /// Lists the writes that wait for [`Tables::attach_partitions`].
@@ -362,17 +374,36 @@ mod tests {
     }
 
     /// A row of one column is a delete.
-    fn apply_rows(tables: &mut Tables, timestamp: Timestamp, rows: &[&[i64]]) {
+    fn build_writes(rows: &[&[i64]]) -> Vec<PartitionWrites> {
         let changes = rows.iter().map(|row| (pack_row(row), if row.len() == 1 { DELETE } else { UPSERT })).collect();
-        tables
-            .apply_writes(
-                PARTITION,
-                timestamp,
-                vec![PartitionWrites { partition: PARTITION, key_columns: vec![0], changes, kept_columns: Vec::new() }],
-                &mut UnboundedWriter,
-            )
-            .unwrap();
+        vec![PartitionWrites { partition: PARTITION, key_columns: vec![0], changes, kept_columns: Vec::new() }]
+    }
+
+    fn apply_rows(tables: &mut Tables, timestamp: Timestamp, rows: &[&[i64]]) {
+        tables.apply_writes(PARTITION, timestamp, build_writes(rows), &mut UnboundedWriter).unwrap();
         tables.advance_upper(timestamp + 2);
+    }
+
+    #[test]
+    fn a_table_that_is_dropped_during_a_bulk_write_reports_its_bytes() {
+        let rows = Vec::from_iter((0..1000).map(|id| [id, id]));
+        let rows = Vec::from_iter(rows.iter().map(|row| &row[..]));
+        let written_bytes = build_writes(&rows)[0].changes.get_byte_size() as u64;
+        let [kept_bytes, dropped_bytes, deferred_bytes] =
+            [(true, false), (false, false), (false, true)].map(|(is_kept, has_deferred_write)| {
+                let mut tables = Tables::default();
+                tables.ensure_table(PARTITION, &[0]);
+                let bulk_write = tables.detach_partitions(10, [(PARTITION, build_writes(&rows))].into());
+                if has_deferred_write {
+                    apply_rows(&mut tables, 20, &rows);
+                }
+                tables.retain_tables(|_| is_kept);
+                let applied = bulk_write.apply_writes(&mut UnboundedWriter).unwrap();
+                tables.attach_partitions(applied, &mut UnboundedWriter).unwrap()
+            });
+        assert_eq!(kept_bytes, 0);
+        assert!(dropped_bytes >= written_bytes / 2, "{dropped_bytes} of {written_bytes} bytes are counted");
+        assert_eq!(deferred_bytes, dropped_bytes + written_bytes);
     }
 
     #[test]

@@ -123,7 +123,7 @@ impl Checkpointer {
         // A stage can hold the rows of the first table, which the same transaction creates.
         let is_empty = tables.iter().next().is_none() && state.stages.get_byte_size() == 0;
         if is_empty {
-            // This includes what no table had counted: a bulk write that was still being applied at the drop.
+            // This includes what no table had counted: updates of rows whose history has been discarded.
             self.growth.dropped_bytes = self.policy.last_file_bytes + self.growth.byte_count;
         }
         // One later entry, such as a new leader's, keeps a whole segment, and so do the entries that a peer's checkpoint

@@ -170,7 +170,9 @@ impl ServedTables {
         self.registrations.extend(registrations);
         // This also removes the registration of a table that was dropped meanwhile.
         self.has_unregistered_tables = true;
-        self.tables.attach_partitions(applied, &mut BoundedWriter::new(&self.context, &mut self.registrations, true))
+        let mut writer = BoundedWriter::new(&self.context, &mut self.registrations, true);
+        self.dropped_bytes += self.tables.attach_partitions(applied, &mut writer)?;
+        Ok(())
     }
 
     /// Completes the times below `upper`. `is_latest` is false while cuts are replayed.
@@ -204,8 +206,9 @@ impl ServedTables {
         (self.catalog, self.has_future_tables) = (Some(metadata.catalog.clone()), false);
         self.registrations.retain(|&partition, _| metadata.get_log(partition).is_some());
         let dropped = self.tables.iter().filter(|(partition, _)| metadata.get_log(*partition).is_none());
-        let dropped = dropped.map(|(_, table)| table.store.get_stats());
-        self.dropped_bytes += dropped.map(|stats| (stats.live_bytes + stats.changelog_bytes) as u64).sum::<u64>();
+        // A detached partition is counted when its bulk write ends.
+        let dropped = dropped.filter(|(partition, _)| !self.tables.is_detached(*partition));
+        self.dropped_bytes += dropped.map(|(_, table)| table.get_byte_size()).sum::<u64>();
         self.tables.retain_tables(|partition| metadata.get_log(partition).is_some());
         for (partition, item) in list_tables(&metadata, self.context.log) {
             if self.tables.is_detached(partition) {
