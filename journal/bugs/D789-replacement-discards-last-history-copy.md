@@ -17,6 +17,6 @@ returns, the view runs again, or `drain --discard-history` removes the worker. R
 
 **Remainder.** While that worker is down, a read of the missing times gives 72000 instead of waiting. The rule for held changes has no test of its own.
 
-**Test.** `an_empty_disk_and_a_stale_one_do_not_prove_a_time_gone` (fencing). It first required the drain to wait, but a restarted worker can replay its log, from which the view
-computes the times again. It now requires that they stay readable.
+**Test.** `an_empty_disk_and_a_stale_one_do_not_prove_a_time_gone` (fencing). It requires the drain to wait. That was flaky, because a restarted worker can replay its log, from which the view
+computes the times again. A version that only required them to stay readable passed on 86331099 in 2 of 6 runs. The test now truncates the log first, and fails there in 6 of 6.
 The end-to-end test fails on 86331099. The script and its control pass.

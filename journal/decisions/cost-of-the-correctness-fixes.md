@@ -33,8 +33,16 @@ All runs reached 7,993 reads/s and 199,988 changes/s or more, without a failed r
 An earlier comparison with `c065c5b4` ran `tidemark demo --profile host --mix operations --warmup-seconds 20 --seconds 40`, also three times each. Throughput was equal, with 19.8 server cores and 14.5 GB at `86331099`
 against 19.7 and 13.7 GB. The host was contended in three of the six runs. In the others, the dashboards' p99 was 5.8 ms at `86331099`, against 7.9 and 6.5 ms.
 
+A later comparison with `a06c800f` ran `tidemark demo --profile host --mix operations` for 30 s, three times each. Throughput was equal, and no answer was wrong.
+
+| Measure | `86331099` | `a06c800f` |
+|---|---|---|
+| Dashboard, p99 | 7.8, 9.9, 7.8 | 5.0, 8.0, 5.2 |
+| Write to acknowledgment, p99 | 195, 101, 71 | 59, 67, 64 |
+| Server cores | 19.5 to 20.4 | 19.4 to 19.6 |
+
 ## Conclusions
 
 - **Throughput and memory show no cost.** Neither does CPU time in the earlier comparison or the first pair. The second pair differs by 1.4 cores, under unequal contention.
 - **Latency is inconclusive.** It follows the host's contention more than the build. Only the first pair had a quiet host for both builds, and it shows no cost.
-- **Sources and large transactions were not measured**, nor was any commit after `f5b7a5d5`.
+- **Sources and large transactions were not measured**, nor was any commit after `a06c800f`.

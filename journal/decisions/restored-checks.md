@@ -125,5 +125,5 @@ views of written tables, as its name says.
 ## A paced step on starved cores
 
 `the_coordinator_splits_an_expensive_view_and_shows_its_measurements` failed once at a load average of about 200, and 5 of 5 times with five copies on two cores: the view had split, but `paced_ms` stayed 0. A step counts
-only if a cut has waited for it, and no cut waits for a view that lags. A higher pace limit alone changed nothing, because the test kept writing to a view that was behind. It now also reads the view after each write.
-Its assertions are unchanged, but it no longer splits a view that stays behind.
+only if a cut has waited for it, and no cut waits for a view that lags. A higher pace limit alone changed nothing, because the test kept writing to a view that was behind. It now has two phases. The first only writes, so it still splits a view that stays
+behind. The second also reads the view after each write, until a step has been paced.

@@ -156,23 +156,24 @@ async fn the_coordinator_splits_an_expensive_view_and_shows_its_measurements() {
     ] {
         query_rows(&client, sql).await;
     }
-    let measurements =
-        "partitions > 1, row_count, state_bytes > 0, cpu_seconds > 1, input_changes > 0, paced_ms > 0, error";
-    let sql = format!("SELECT {measurements} FROM tidemark.view_statistics WHERE name = 'expensive'");
+    let wait_until_measured = async |statements: &str, measurements: &str, expected: &str| {
+        let sql = format!("SELECT {measurements} FROM tidemark.view_statistics WHERE name = 'expensive'");
+        wait_until(async || {
+            for statement in statements.split(';') {
+                query_rows(&client, statement).await;
+            }
+            let rows = query_rows(&client, &sql).await;
+            let state = query_rows(&client, "TABLE tidemark.view_statistics; TABLE tidemark.operations").await;
+            (rows == [expected]).then_some(()).ok_or(format!("the statistics and operations are {state:?}"))
+        })
+        .await;
+    };
     // Each step costs more than the pause between two writes, so the view needs far more than the 0.2 cores of a split.
-    wait_until(async || {
-        query_rows(&client, "UPDATE scans SET weight = weight + 1").await;
-        // No cut waits for a view that lags, and further writes would keep it behind.
-        query_rows(&client, "SELECT count(*) FROM expensive").await;
-        let rows = query_rows(&client, &sql).await;
-        let state = query_rows(&client, "TABLE tidemark.view_statistics; TABLE tidemark.operations").await;
-        if rows == ["t|1000|t|t|t|t|NULL"] {
-            Ok(())
-        } else {
-            Err(format!("the statistics and operations are {state:?}"))
-        }
-    })
-    .await;
+    let update = "UPDATE scans SET weight = weight + 1";
+    let measurements = "partitions > 1, row_count, state_bytes > 0, cpu_seconds > 1, input_changes > 0, error";
+    wait_until_measured(update, measurements, "t|1000|t|t|t|NULL").await;
+    // No cut waits for a view that lags, and writes without reads can keep it behind.
+    wait_until_measured(&format!("{update}; SELECT count(*) FROM expensive"), "paced_ms > 0", "t").await;
     let expected = query_rows(&client, "SELECT sum(600 * weight + 179700) FROM scans").await;
     assert_eq!(query_rows(&client, "SELECT sum(sum) FROM expensive").await, expected);
     let sql = "SELECT partitions, input_changes, error FROM tidemark.view_statistics WHERE name = 'cheap'";

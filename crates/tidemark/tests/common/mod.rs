@@ -1,5 +1,6 @@
 //! A real local cluster for end-to-end tests.
 
+pub mod directories;
 pub mod http;
 pub mod proxied_frontend;
 

@@ -2,6 +2,7 @@
 
 use tokio_postgres::Client;
 
+use crate::common::directories::wait_for_size;
 use crate::common::{evict_catalog_history, query_integer, query_rows, wait_until_rows};
 use crate::fencing::deployment::Deployment;
 
@@ -51,16 +52,27 @@ async fn write_unshared_history(deployment: &mut Deployment, client: &Client, ro
     timestamp
 }
 
-/// Drains the dead `ingest-1`, and checks that `timestamp` is readable once that worker has returned. The drain may end
-/// before that only if the view has computed the time again, from a log that a restarted worker has replayed.
-async fn assert_drain_keeps_time(deployment: &mut Deployment, client: &Client, timestamp: i64) {
-    let output = deployment.run_tool("frontend-0", &["drain", "ingest-1", "--timeout=10s"]).await;
-    if !output.status.success() {
-        assert!(String::from_utf8_lossy(&output.stderr).contains("still holds"), "{output:?}");
-        deployment.start_nodes("ingest-1").await;
-        let output = deployment.run_tool("frontend-0", &["drain", "ingest-1", "--timeout=100s"]).await;
-        assert!(output.status.success(), "{output:?}");
+/// Makes `workers` take a checkpoint and delete their segments. A restarted worker otherwise replays its log, from which
+/// the view can compute earlier times again.
+async fn truncate_log(deployment: &Deployment, client: &Client, workers: &[&str]) {
+    query_rows(client, "CREATE TABLE padding (id int PRIMARY KEY, body text)").await;
+    query_rows(client, "INSERT INTO padding SELECT id, repeat('x', 10000) FROM generate_series(1, 1000) id").await;
+    for name in workers {
+        wait_for_size(&deployment.get_path(name), 10_000_000..u64::MAX).await;
     }
+    query_rows(client, "DROP TABLE padding").await;
+    for name in workers {
+        wait_for_size(&deployment.get_path(name), 0..2_000_000).await;
+    }
+}
+
+/// Checks that a drain of the dead `ingest-1` waits, and that `timestamp` is readable once that worker has returned.
+async fn assert_drain_waits(deployment: &mut Deployment, client: &Client, timestamp: i64) {
+    let output = deployment.run_tool("frontend-0", &["drain", "ingest-1", "--timeout=10s"]).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--discard-history"), "{output:?}");
+    deployment.start_nodes("ingest-1").await;
+    let output = deployment.run_tool("frontend-0", &["drain", "ingest-1", "--timeout=100s"]).await;
+    assert!(output.status.success(), "{output:?}");
     assert_eq!(query_integer(client, &format!("SELECT max(total) FROM pages AS OF {timestamp}")).await, 21);
 }
 
@@ -69,13 +81,14 @@ async fn an_empty_disk_and_a_stale_one_do_not_prove_a_time_gone() {
     let (mut deployment, client) = start_with_archive(1).await;
     deployment.kill_processes("ingest-2").await;
     let timestamp = write_unshared_history(&mut deployment, &client, 2).await;
+    truncate_log(&deployment, &client, &["ingest-0", "ingest-1"]).await;
     deployment.kill_processes("ingest").await;
     std::fs::remove_dir_all(deployment.get_path("ingest-0/history")).unwrap();
     for name in ["ingest-0", "ingest-2", "ingest-3"] {
         deployment.start_process(name, &[]).await;
     }
     wait_until_up(&client, "ingest-3").await;
-    assert_drain_keeps_time(&mut deployment, &client, timestamp).await;
+    assert_drain_waits(&mut deployment, &client, timestamp).await;
 }
 
 #[tokio::test]
@@ -85,6 +98,7 @@ async fn a_drain_of_two_dead_workers_keeps_the_times_that_only_they_have() {
     deployment.kill_processes("ingest-2").await;
     deployment.start_process("ingest-2", &FULL_DISK).await;
     let timestamp = write_unshared_history(&mut deployment, &client, 2).await;
+    truncate_log(&deployment, &client, &["ingest-0", "ingest-1", "ingest-2"]).await;
     for (dead_worker, successor) in [("ingest-0", "ingest-3"), ("ingest-1", "ingest-4")] {
         deployment.start_process(successor, &FULL_DISK).await;
         wait_until_up(&client, successor).await;
@@ -96,7 +110,7 @@ async fn a_drain_of_two_dead_workers_keeps_the_times_that_only_they_have() {
         deployment.kill_processes(name).await;
         deployment.start_process(name, &[]).await;
     }
-    assert_drain_keeps_time(&mut deployment, &client, timestamp).await;
+    assert_drain_waits(&mut deployment, &client, timestamp).await;
 }
 
 #[tokio::test]

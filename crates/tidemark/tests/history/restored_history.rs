@@ -164,6 +164,7 @@ async fn a_backup_reports_the_times_that_its_deployment_has_lost() {
     let mut reads = RecordedReads::new(&["SELECT * FROM notes ORDER BY id"]);
     reads.record_results(&client).await;
     query_rows(&client, "DELETE FROM notes").await;
+    wait_until_true(&client, "SELECT gap_count = 1 FROM tidemark.archives").await;
 
     let [path, allowed_path] =
         ["failed", "allowed"].map(|name| cluster.get_directory().join(name).display().to_string());

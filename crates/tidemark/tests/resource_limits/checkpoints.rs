@@ -1,7 +1,6 @@
 //! A checkpoint is taken only when it frees disk space.
 
-use std::path::Path;
-
+use crate::common::directories::wait_for_size;
 use crate::common::{TestCluster, query_integer, query_rows, wait_until};
 use crate::resource_limits::build_flags;
 
@@ -81,21 +80,6 @@ async fn the_coordinators_discard_cuts_without_a_checkpoint() {
 #[ignore = "31,000 cuts take several minutes"]
 async fn updates_of_one_row_do_not_rewrite_a_large_table() {
     check_small_writes(31_000.0).await;
-}
-
-fn measure_directory_bytes(path: &Path) -> u64 {
-    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
-    entries
-        .map(|entry| entry.metadata().map_or(0, |metadata| metadata.len()) + measure_directory_bytes(&entry.path()))
-        .sum()
-}
-
-async fn wait_for_size(directory: &Path, expected_bytes: std::ops::Range<u64>) {
-    wait_until(async || {
-        let byte_count = measure_directory_bytes(directory);
-        expected_bytes.contains(&byte_count).then_some(()).ok_or(format!("{directory:?} has {byte_count} bytes"))
-    })
-    .await
 }
 
 #[tokio::test]
