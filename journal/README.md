@@ -403,6 +403,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1034: upstream commands that change no row cause snapshots](bugs/C1034-column-grant-stalls-source.md)
 - [C1045: two runs of a simulator seed differ (a bug of the simulation)](bugs/C1045-session-times-escape-the-simulator.md)
 - [C1051: `pg_dump` rewrites the time literals of all views for each view that it dumps](bugs/C1051-dump-binds-all-views-for-each-view.md)
+- [C1100: a returning ingest worker panics if its checkpoint has a dropped table](bugs/C1100-dropped-table-crashes-replay.md)
+- [C1210: a table that is dropped right after a bulk write stays on a follower's disk](bugs/C1210-table-dropped-during-bulk-write-stays-on-disk.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
