@@ -32,11 +32,10 @@ def write_project(directory, info):
     output = {"type": "postgres", "host": info.host, "port": info.port, "user": info.user, "password": ""}
     output |= {"dbname": info.dbname, "schema": "analytics", "threads": 4}
     column = {"name": "depot", "data_tests": ["unique", "not_null"]}
-    hook = {"+pre-hook": "{{ tidemark.check_clone() }}"}
-    models = {"+persist_docs": {"relation": True, "columns": True}} | hook
+    models = {"+persist_docs": {"relation": True, "columns": True}}
     flags = {"send_anonymous_usage_stats": False}
     files = {
-        "dbt_project.yml": {"name": "freight", "profile": "freight", "flags": flags, "models": models, "seeds": hook},
+        "dbt_project.yml": {"name": "freight", "profile": "freight", "flags": flags, "models": models},
         "profiles.yml": {"freight": {"target": "test", "outputs": {"test": output}}},
         "packages.yml": {"packages": [{"local": str(PACKAGE_DIRECTORY)}]},
         "models/schema.yml": {
@@ -66,7 +65,7 @@ def check_retained_history(directory, connection):
     expected = connection.execute("SELECT * FROM loads ORDER BY depot").fetchall()
     run_dbt(directory, "build", "--full-refresh", expected_error="retained history of analytics.loads")
     shutil.copytree(directory / "target", directory / "state")
-    clone = ["clone", "--state", "state", "--full-refresh", "-s", "parcels", "loads"]
+    clone = ["clone", "--state", "state", "--full-refresh", "-s", "parcels", "heavy", "loads"]
     run_dbt(directory, *clone, expected_error="retained history of analytics.loads")
     for materialization in ["'live_materialized_view'", "'view'"]:
         write_model(directory, "heavy", materialization, MODELS["heavy"][1])

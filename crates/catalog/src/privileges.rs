@@ -156,25 +156,27 @@ impl Catalog {
     }
 
     /// Returns `item` in the current catalog, or the relation that has replaced it and inherited its grants, under any name.
-    fn find_successor<'a>(&'a self, item: &'a Item) -> Option<&'a Item> {
+    pub(crate) fn find_successor<'a>(&'a self, item: &'a Item) -> Option<&'a Item> {
         let Some(current) = &self.current else { return Some(item) };
         let find_by_ordinal = || current.list_items().find(|other| other.get_ordinal() == item.get_ordinal());
         current.get_item(item.id).or_else(find_by_ordinal).map(AsRef::as_ref)
+    }
+
+    /// Returns whether `item` is a view that the current catalog lacks, or has with another query.
+    pub(crate) fn is_replaced(&self, item: &Item) -> bool {
+        item.as_table().is_none() && self.get_current().get_item(item.id).is_none_or(|later| !later.has_query_of(item))
     }
 
     /// Fails with 42501 if the owner of `root`, or of a view below it, may not select from an input of that view, or if
     /// one of those views has been replaced, and before that `user` could not read `root` or an owner could not read it.
     fn check_view_definitions(&self, user: &str, root: &Item) -> SqlResult<()> {
         let current = self.get_current();
-        let is_replaced = |item: &Item| {
-            item.as_table().is_none() && current.get_item(item.id).is_none_or(|later| !later.has_query_of(item))
-        };
         let (mut pending, mut visited) = (vec![(root, root)], BTreeSet::new());
         while let Some((view, reader)) = pending.pop() {
             let successor = self.find_successor(view).unwrap_or(view);
             // The nearest existing view has recorded the privileges at the drop of what is below it.
             let reader = self.find_successor(view).unwrap_or(reader);
-            if is_replaced(view) && !current.has_ownership(user, &successor.owner) {
+            if self.is_replaced(view) && !current.has_ownership(user, &successor.owner) {
                 let is_same_role = self.identify_role(user) == current.identify_role(user);
                 if !is_same_role || !self.has_privilege(user, Privilege::Select, &root.owner, &root.grants) {
                     return Err(build_item_denial(root));
@@ -187,7 +189,7 @@ impl Catalog {
                     None => self.check_dropped_input(reader, input)?,
                 }
                 // A grant on the successor of a replaced `input` does not cover the earlier definition.
-                if is_replaced(input) || current.get_item(input.id).is_none() {
+                if self.is_replaced(input) || current.get_item(input.id).is_none() {
                     self.check_view_input(view, input)?;
                 }
                 let dropped_reader = current.get_item(input.id).is_none().then_some(reader.id);

@@ -55,11 +55,3 @@
     {% endfor %}
   {% endif %}
 {% endmacro %}
-
-{# As a pre-hook, fails before `dbt clone` replaces its node. That command runs no hook and no materialization of a package. #}
-{% macro check_clone() %}
-  {% if execute and flags.WHICH == 'clone' %}
-    {% set rows = tidemark.select_relation_rows(tidemark.list_retained_dependents(), this.schema, this.identifier) %}
-    {% do tidemark.check_no_retained_history(rows, 'Exclude ' ~ model.name ~ ' from the clone.') %}
-  {% endif %}
-{% endmacro %}

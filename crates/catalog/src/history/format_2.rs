@@ -102,6 +102,9 @@ impl Catalog {
         let since = times.chain(restore_end).fold(change_times.changed_at, Ord::max).min(stored_at);
         self.history.since = self.history.since.max(since);
         self.history.advance_to(since);
+        if let Some(grant_tombstones) = &mut self.history.grant_tombstones {
+            grant_tombstones.insert_tombstone(Tombstone::AnyGrant, since);
+        }
         for (tombstone, timestamp) in tombstones {
             self.history.tombstones.insert_tombstone(tombstone, timestamp);
         }

@@ -70,6 +70,9 @@ pub(crate) struct CatalogHistory {
     tombstones: Tombstones,
     /// Whether the catalog was decoded from a format without a history, and `since` and `tombstones` are not set yet.
     needs_upgrade: bool,
+    /// The evicted grants on items. They are frequent, and would displace `tombstones`. `None` if no eviction has recorded them.
+    #[serde(default)]
+    grant_tombstones: Option<Tombstones>,
 }
 
 impl CatalogHistory {
@@ -100,6 +103,9 @@ impl CatalogHistory {
         while let Some(version) = self.versions.front().filter(|version| version.to <= since).cloned() {
             assert!(self.since <= version.to, "a version ends at {}, before the since {}", version.to, self.since);
             self.versions.pop_front();
+            let grant_tombstones =
+                self.grant_tombstones.get_or_insert_with(|| Tombstones::new_without_grants(self.since));
+            grant_tombstones.record_evicted_grant(&version);
             self.since = version.to;
             self.tombstones.record_eviction(&version);
         }
@@ -120,6 +126,7 @@ impl CatalogHistory {
     /// items are higher by `id_difference`, and those of clusters are unrelated.
     pub(crate) fn translate_for_restore(&self, id_difference: u32, timestamp: Timestamp) -> Self {
         let mut translated = Self { versions: imbl::Vector::new(), changed_at: self.since, ..self.clone() };
+        translated.grant_tombstones = self.grant_tombstones.as_ref().map(|grants| grants.translate_ids(id_difference));
         for version in &self.versions {
             let mut object = version.object.clone();
             if let ObjectVersion::Item(id, _)

@@ -39,6 +39,14 @@ pub(super) enum Tombstone {
     UndatedDrops,
     /// Such a release has added columns.
     UndatedColumns,
+    /// This grantee can have gained `SELECT` on this item.
+    ItemGrant(CollectionId, String),
+    /// This item can have got another owner or schema.
+    ItemOwner(CollectionId),
+    /// This role was created.
+    RoleCreation(String),
+    /// One of the three above.
+    AnyGrant,
 }
 
 impl Tombstone {
@@ -48,6 +56,7 @@ impl Tombstone {
             Self::Name(name) => Some(Self::SchemaNames(name.schema.clone())),
             Self::SchemaNames(_) => Some(Self::AnyName),
             Self::Schema(_) | Self::SchemaGrant(..) | Self::Role(_) => Some(Self::AnyAccess),
+            Self::ItemGrant(..) | Self::ItemOwner(_) | Self::RoleCreation(_) => Some(Self::AnyGrant),
             _ => None,
         }
     }
@@ -79,6 +88,39 @@ impl Tombstones {
         for tombstone in tombstone.into_iter().chain(may_be_revocation.then_some(Tombstone::Revocation)) {
             self.insert_tombstone(tombstone, version.to);
         }
+    }
+
+    /// Returns the tombstones of grants for a history that has recorded none through `since`.
+    pub(super) fn new_without_grants(since: Timestamp) -> Self {
+        let mut tombstones = Self::default();
+        tombstones.raise_timestamp(Tombstone::AnyGrant, since);
+        tombstones
+    }
+
+    /// Records which privilege on an item the change that ended the evicted `version` can have given.
+    pub(super) fn record_evicted_grant(&mut self, version: &EndedVersion) {
+        let tombstone = match &version.object {
+            ObjectVersion::Grant(GrantTarget::Item(id), grantee, held) if !held.contains(&Privilege::Select) => {
+                Tombstone::ItemGrant(*id, grantee.clone())
+            }
+            ObjectVersion::Item(id, Some(_)) | ObjectVersion::Name(id, ..) if !version.keeps_owner_and_schema => {
+                Tombstone::ItemOwner(*id)
+            }
+            ObjectVersion::Role(name, None) => Tombstone::RoleCreation(name.clone()),
+            _ => return,
+        };
+        self.insert_tombstone(tombstone, version.to);
+    }
+
+    /// Returns these tombstones with each item's identifier raised by `id_difference`.
+    pub(super) fn translate_ids(&self, id_difference: u32) -> Self {
+        let translate_entry = |(mut tombstone, timestamp): (Tombstone, Timestamp)| {
+            if let Tombstone::ItemGrant(id, _) | Tombstone::ItemOwner(id) = &mut tombstone {
+                id.0 += id_difference;
+            }
+            (tombstone, timestamp)
+        };
+        Self(self.0.clone().into_iter().map(translate_entry).collect())
     }
 
     pub(super) fn insert_tombstone(&mut self, tombstone: Tombstone, timestamp: Timestamp) {
@@ -118,6 +160,75 @@ struct Uncertainty<'a> {
 impl Uncertainty<'_> {
     fn has_tombstone(&self, tombstone: Tombstone) -> bool {
         self.catalog.history.tombstones.has_change_after(tombstone, self.timestamp)
+    }
+
+    fn has_grant_tombstone(&self, tombstone: Tombstone) -> bool {
+        let tombstones = self.catalog.history.grant_tombstones.as_ref();
+        tombstones.is_none_or(|tombstones| tombstones.has_change_after(tombstone, self.timestamp))
+    }
+
+    /// Returns whether `user` is known to have had the privileges of one of `roles`, whose own privileges are unchanged.
+    fn had_any_role<'a>(&self, user: &str, roles: impl Iterator<Item = &'a str>) -> bool {
+        if self.has_grant_tombstone(Tombstone::RoleCreation(user.to_owned())) {
+            return user == DEFAULT_ROLE;
+        }
+        let (mut pending, mut known_roles) = (vec![user], BTreeSet::from([PUBLIC_ROLE]));
+        while let Some(name) = pending.pop() {
+            let is_unchanged = name == DEFAULT_ROLE || !self.has_tombstone(Tombstone::Role(name.to_owned()));
+            if let Some(role) = self.catalog.get_role(name).filter(|_| known_roles.insert(name) && is_unchanged) {
+                if role.is_superuser && name == user {
+                    return true;
+                }
+                pending.extend(role.member_of.iter().map(String::as_str));
+            }
+        }
+        roles.into_iter().any(|role| known_roles.contains(role))
+    }
+
+    /// Returns whether `user` is known to have had `SELECT` on `item`.
+    fn had_select(&self, user: &str, item: &Item) -> bool {
+        let is_same_owner = !self.has_grant_tombstone(Tombstone::ItemOwner(item.id));
+        let is_unchanged = |role: &&str| {
+            (is_same_owner || *role != item.owner)
+                && !self.has_grant_tombstone(Tombstone::ItemGrant(item.id, (*role).to_owned()))
+        };
+        self.had_any_role(
+            user,
+            list_privileged_roles(Privilege::Select, &item.owner, &item.grants).filter(is_unchanged),
+        )
+    }
+
+    /// Returns whether `user` is known to have had `USAGE` on the schema `name`.
+    fn had_usage(&self, user: &str, name: &str) -> bool {
+        let Some(schema) = self.catalog.get_schema(name) else { return false };
+        let is_same_owner = !self.has_tombstone(Tombstone::Schema(name.to_owned()));
+        let is_unchanged = |role: &&str| {
+            (is_same_owner || *role != schema.owner)
+                && !self.has_tombstone(Tombstone::SchemaGrant(name.to_owned(), (*role).to_owned()))
+        };
+        let roles = list_privileged_roles(Privilege::Usage, &schema.owner, &schema.grants);
+        self.had_any_role(user, roles.filter(is_unchanged))
+    }
+
+    /// Returns a view below `root` that has been replaced since the oldest catalog, and whose definition needs a privilege that
+    /// can have been granted only after the timestamp. [`Catalog::check_item_privilege`] has found it in the oldest catalog.
+    fn find_unproven_definition<'a>(&'a self, user: &str, root: &Item, views: &'a [&Arc<Item>]) -> Option<&'a Item> {
+        let current = self.catalog.get_current();
+        let is_hidden = |view: &Item| {
+            self.catalog.is_replaced(view)
+                && !current.has_ownership(user, &self.catalog.find_successor(view).unwrap_or(view).owner)
+        };
+        let had_root = self.had_select(user, root)
+            && self.had_usage(user, &root.name.schema)
+            && !(root.renamed_at > self.timestamp && self.has_grant_tombstone(Tombstone::ItemOwner(root.id)));
+        let had_input = |view: &Item, input: &Item| {
+            !self.has_grant_tombstone(Tombstone::ItemOwner(view.id)) && self.had_select(&view.owner, input)
+        };
+        let is_unproven = |view: &&Item| {
+            let mut inputs = self.catalog.list_read_inputs(view).into_iter();
+            (is_hidden(view) && !had_root) || inputs.any(|input| is_hidden(input) && !had_input(view, input))
+        };
+        views.iter().map(|view| view.as_ref()).find(is_unproven)
     }
 
     /// Every default search path has `$user`. For undated times, it counts only if that schema existed at the upgrade.
@@ -202,8 +313,17 @@ impl Uncertainty<'_> {
     fn describe_privileges(&self, user: &str, id: CollectionId) -> Option<String> {
         let current = self.catalog.get_current();
         let mut views = self.catalog.list_transitive_dependencies(id);
-        views.retain(|view| view.as_table().is_none() && view.revision.defined_at > self.timestamp);
+        views.retain(|view| view.as_table().is_none());
         if views.is_empty() || current.has_ownership(user, READ_ALL_ROLE) {
+            return None;
+        }
+        let describe_view =
+            |view: &Item| format!("the privileges on the earlier definition of {} are not stored", view.name);
+        if let Some(view) = self.find_unproven_definition(user, self.catalog.get_item(id)?, &views) {
+            return Some(describe_view(view));
+        }
+        views.retain(|view| view.revision.defined_at > self.timestamp);
+        if views.is_empty() {
             return None;
         }
         // Another query needs the grants of its time, unless the role owns the view.
@@ -212,7 +332,7 @@ impl Uncertainty<'_> {
             view.get_query_timestamp() > self.timestamp && !current.has_ownership(user, owner)
         };
         if let Some(view) = views.iter().find(needs_grants) {
-            return Some(format!("the privileges on the earlier definition of {} are not stored", view.name));
+            return Some(describe_view(view));
         }
         let root = current.get_item(id).filter(|root| current.find_denied_until(root) > self.timestamp)?;
         Some(format!("{} can then have read a relation from which the owner of a view may not select", root.name))

@@ -12,6 +12,9 @@ use super::dependents::{build_redefinition, check_has_environment};
 use super::names::build_permission_error;
 use crate::ast::{AlterAction, ColumnAction, CommentTarget, Constraint, ObjectName, SchemaAction};
 
+/// The suffix of the name that the stock materializations of dbt give the relation which they replace.
+const DBT_BACKUP_SUFFIX: &str = "__dbt_backup";
+
 /// Returns when `action` runs among those of one statement. The order is PostgreSQL's, and within a pass that of the text.
 fn get_pass(action: &AlterAction) -> u8 {
     match action {
@@ -134,9 +137,26 @@ impl Binder<'_> {
 
     fn bind_rename(&self, item: &Item, name: QualifiedName) -> SqlResult<Changes> {
         self.check_schema_privilege(&name.schema, Privilege::Create)?;
+        if name.item != item.name.item {
+            self.check_dbt_backup(item, &name.item)?;
+        }
         let mut changes = self.prepare_rename(item, &name.item)?;
         changes.operations.push(CatalogOp::RenameItem { id: item.id, name });
         Ok(changes)
+    }
+
+    /// Fails with 55000 if `new_name` announces that dbt will drop `item`, and that would discard retained history. dbt commits
+    /// the rename before its `DROP ... CASCADE`, so only a refused rename leaves the relations as they were.
+    fn check_dbt_backup(&self, item: &Item, new_name: &str) -> SqlResult<()> {
+        if !new_name.ends_with(DBT_BACKUP_SUFFIX) {
+            return Ok(());
+        }
+        let dropped_items = self.catalog.read_all().list_transitive_dependents([item.id]);
+        let Some(retained) = dropped_items.iter().find(|item| item.get_retain_history_ms() > 0) else { return Ok(()) };
+        let message = format!("dbt would drop {}, and with it the retained history of {}", item.name, retained.name);
+        Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_detail(format!("dbt drops a relation with CASCADE after renaming it to *{DBT_BACKUP_SUFFIX}."))
+            .with_hint("Exclude the model. To discard that history, run ALTER ... RESET (RETAIN HISTORY) first."))
     }
 
     /// Returns the changes after which no stored text needs the schema of `item`, or another name than `new_name`.

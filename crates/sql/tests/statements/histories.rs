@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use tidemark_catalog::{Catalog, CatalogOp, MAX_HISTORY_BYTES};
-use tidemark_repr::{SqlResult, SqlState, Timestamp};
+use tidemark_repr::{SqlResult, Timestamp};
 use tidemark_sql::{BindContext, bind, build_system_rows, parse};
 
 use super::Session;
@@ -40,17 +40,8 @@ fn format_objects(catalog: &Catalog) -> String {
 
 /// Returns the plan of `query` for the role `clerk`. It must be known to hold at `checked_timestamp`.
 fn format_plan(catalog: &Catalog, query: &str, checked_timestamp: Option<Timestamp>) -> SqlResult<String> {
-    format_role_plan(catalog, "clerk", query, checked_timestamp)
-}
-
-fn format_role_plan(
-    catalog: &Catalog,
-    role: &str,
-    query: &str,
-    checked_timestamp: Option<Timestamp>,
-) -> SqlResult<String> {
     let search_path = ["front", "back"].map(String::from).to_vec();
-    let context = BindContext { user: catalog.identify_role(role).unwrap(), search_path, ..BindContext::default() };
+    let context = BindContext { user: catalog.identify_role("clerk").unwrap(), search_path, ..BindContext::default() };
     let bound = bind(catalog, &context, &parse(query)?[0], &[])?;
     checked_timestamp.map_or(Ok(()), |timestamp| catalog.check_recorded(&bound.read_set, timestamp))?;
     Ok(format!("{:?}", bound.plan))
@@ -74,7 +65,6 @@ proptest! {
         let (current, mut compacted) = (&session.catalog, session.catalog.clone());
         let since = catalogs[evicted_count].get_change_timestamp();
         compacted.apply(&CatalogOp::CompactHistory { since }, 0).unwrap();
-        let oldest_kept = catalogs[evicted_count].clone().with_privileges_of(current);
         catalogs.dedup_by_key(|catalog| catalog.get_change_timestamp());
         for expected in catalogs {
             let timestamp = expected.get_change_timestamp();
@@ -83,18 +73,7 @@ proptest! {
             for query in ["TABLE loads", "TABLE back.loads", "SELECT current_schemas(false)", "SELECT 'back'::regnamespace::oid"] {
                 let plan = format_plan(&rewound, query, Some(timestamp)).ok();
                 if plan.is_some() || timestamp >= since {
-                    let expected_plan = format_plan(&expected, query, None).or_else(|error| {
-                        // The open bug X1052: an evicted revocation does not hide a definition that the role could read later.
-                        let is_kept = |name: &str| {
-                            let plan_name = |catalog| format_role_plan(catalog, "postgres", name, None).ok();
-                            plan_name(&expected).is_some() && plan_name(&expected) == plan_name(&oldest_kept)
-                        };
-                        let is_revoked = timestamp < since
-                            && error.state == SqlState::INSUFFICIENT_PRIVILEGE
-                            && (is_kept("TABLE front.loads") || is_kept("TABLE back.loads"));
-                        if is_revoked { format_plan(&oldest_kept, query, None) } else { Err(error) }
-                    });
-                    prop_assert_eq!(plan, expected_plan.ok(), "{} at {}", query, timestamp);
+                    prop_assert_eq!(plan, format_plan(&expected, query, None).ok(), "{} at {}", query, timestamp);
                 }
             }
         }
@@ -167,4 +146,59 @@ fn the_former_input_of_an_old_nested_view_is_a_new_input() {
     for name in ["carriers", "shipments"] {
         assert!(inputs.contains(&session.get_item(name).id), "{name} has no hold");
     }
+}
+
+#[test]
+fn a_replaced_definition_needs_the_privileges_of_an_evicted_time() {
+    const GRANT: &str = "GRANT SELECT ON back.report TO clerk";
+    // The statements before and after the read's timestamp, and whether `clerk` had access at that timestamp.
+    let cases = [
+        (GRANT, "GRANT SELECT ON back.report TO team, PUBLIC; GRANT INSERT ON back.report TO clerk", true),
+        (GRANT, "ALTER ROLE clerk PASSWORD 'rotated'", true),
+        ("GRANT SELECT ON back.report TO PUBLIC", "ALTER ROLE clerk PASSWORD 'rotated'", true),
+        ("GRANT SELECT ON back.report TO team; GRANT team TO clerk", GRANT, true),
+        ("SELECT 1", GRANT, false),
+        (&format!("{GRANT}; REVOKE SELECT ON back.report FROM clerk"), GRANT, false),
+        ("GRANT SELECT ON back.report TO team", "GRANT team TO clerk", false),
+        ("GRANT SELECT ON back.report TO PUBLIC; DROP ROLE clerk", "CREATE ROLE clerk", false),
+        (&format!("{GRANT}; REVOKE USAGE ON SCHEMA back FROM PUBLIC"), "GRANT USAGE ON SCHEMA back TO clerk", false),
+        (
+            &format!("{GRANT}; ALTER VIEW back.report OWNER TO author; REVOKE SELECT ON back.staging FROM author"),
+            "GRANT SELECT ON back.staging TO author",
+            false,
+        ),
+    ];
+    for (index, (before, after, had_access)) in cases.into_iter().enumerate() {
+        let mut session = Session::new();
+        let schema = "CREATE ROLE clerk; CREATE ROLE team; CREATE ROLE author; CREATE SCHEMA back;
+            GRANT ALL ON SCHEMA back TO author; GRANT USAGE ON SCHEMA back TO PUBLIC;
+            CREATE VIEW back.staging AS SELECT 'secret' AS note; CREATE VIEW back.report AS TABLE back.staging;
+            GRANT SELECT ON back.staging TO author";
+        session.execute(&format!("{schema}; {before}")).unwrap();
+        let timestamp = session.catalog.get_change_timestamp();
+        session.execute(after).unwrap();
+        session.execute(GRANT).unwrap();
+        let since = session.catalog.get_change_timestamp();
+        session.catalog.apply(&CatalogOp::CompactHistory { since }, 0).unwrap();
+        let read = |catalog: &Catalog| format_plan(&catalog.rewind_to(timestamp), "TABLE back.report", Some(timestamp));
+        assert!(read(&session.catalog).is_ok(), "case {index}: a grant covers the history of an unchanged view");
+        session.execute("CREATE OR REPLACE VIEW back.staging AS SELECT 'masked' AS note").unwrap();
+        let state = read(&session.catalog).err().map(|error| error.state.to_string());
+        assert_eq!(state.as_deref(), (!had_access).then_some("72000"), "case {index}");
+    }
+}
+
+#[test]
+fn a_rename_by_dbt_does_not_discard_retained_history() {
+    let mut session = Session::new();
+    let views = "CREATE VIEW staging AS SELECT id FROM carriers; CREATE VIEW leaf AS TABLE staging;
+        CREATE MATERIALIZED VIEW mart WITH (RETAIN HISTORY FOR '1h') AS TABLE staging";
+    session.execute(views).unwrap();
+    for name in ["carriers", "staging", "mart"] {
+        let error = session.execute(&format!("ALTER TABLE {name} RENAME TO {name}__dbt_backup")).unwrap_err();
+        assert_eq!(error.state.to_string(), "55000", "{name}");
+    }
+    session.execute("ALTER TABLE leaf RENAME TO leaf__dbt_backup; ALTER TABLE staging RENAME TO former").unwrap();
+    session.execute("ALTER MATERIALIZED VIEW mart RESET (RETAIN HISTORY)").unwrap();
+    session.execute("ALTER TABLE former RENAME TO former__dbt_backup").unwrap();
 }
