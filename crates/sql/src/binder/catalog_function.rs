@@ -209,10 +209,12 @@ impl Binder<'_> {
             .last()
             .map(|frame| frame.clause)
             .ok_or_else(|| SqlError::unsupported("a catalog lookup in this position"))?;
+        let earlier_count = self.macro_step_count;
         let outer_arguments = self.macro_arguments.replace(arguments);
         let (value, frame) =
             self.bind_in_frame(Frame::new(Scope::default(), clause), |binder| binder.bind_expression(&expression))?;
         self.macro_arguments = outer_arguments;
+        self.macro_step_count = earlier_count + frame.steps.len();
         self.get_frame().steps.extend(frame.steps);
         Ok(value)
     }

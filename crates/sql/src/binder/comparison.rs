@@ -33,7 +33,11 @@ impl Binder<'_> {
     /// Binds the fields of a row constructor, or any other expression as a row of one field.
     pub(super) fn bind_fields(&mut self, expression: &Expr) -> SqlResult<Vec<Typed>> {
         match expression {
-            Expr::Row(fields) => self.bind_expressions(fields),
+            Expr::Row(fields) => {
+                // PostgreSQL folds only some tests of rows.
+                self.stable_call_count += 1;
+                self.bind_expressions(fields)
+            }
             other => self.bind_expressions([other]),
         }
     }

@@ -14,10 +14,14 @@ use crate::ast::{Expr, QueryBody};
 impl Binder<'_> {
     pub(super) fn bind_expression(&mut self, expression: &Expr) -> SqlResult<Typed> {
         let has_sibling = std::mem::take(&mut self.derived_names.has_operand);
+        let earlier_count = self.stable_call_count;
         // With grouping sets, PostgreSQL's second evaluation of a subquery shows: it is not NULL where the key is.
-        let value = match self.find_subquery_key(expression).filter(|_| !self.get_frame().has_grouping_sets) {
-            Some(key) => Ok(key),
-            None => self.bind_syntax(expression).map(|value| self.replace_set_key(value)),
+        let has_sets = self.frames.last().is_some_and(|frame| frame.has_grouping_sets);
+        let value = match self.find_subquery_key(expression).filter(|key| key.is_catalog_lookup || !has_sets) {
+            Some(key) => Ok(key.column.clone()),
+            None => self
+                .bind_syntax(expression)
+                .map(|value| self.replace_set_key(value, self.stable_call_count > earlier_count)),
         };
         value.inspect(|value| self.record_collation(value, has_sibling))
     }
@@ -153,6 +157,7 @@ impl Binder<'_> {
         for (argument, target) in arguments.iter_mut().zip(&resolution.argument_types) {
             self.mark_integer_cast(argument, *target);
         }
+        self.count_stable_call(&resolution.function, &resolution.argument_types);
         let ignores_lower_bound = match &resolution.function {
             Function::Builtin(builtin) => {
                 builtin.get_name() == "array_slice" || resolution.result_type.get_element_type().is_none()

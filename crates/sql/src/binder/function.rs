@@ -54,14 +54,21 @@ impl Binder<'_> {
 
     pub(super) fn apply_function(&mut self, name: &str, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
         if let Some(value) = self.apply_session_function(name, &arguments)? {
+            self.stable_call_count += 1;
             return Ok(value);
         }
         if let Some(value) = self.apply_catalog_function(name, &arguments)? {
+            self.stable_call_count += 1;
             return Ok(value);
         }
         if name == "coalesce" && !arguments.is_empty() {
             let (operands, scalar_type) = self.unify_types("COALESCE", arguments)?;
             return Ok(Typed::new(ScalarExpr::Coalesce(operands), scalar_type));
+        }
+        if matches!(name, "num_nulls" | "num_nonnulls") {
+            // These print no argument, so they need no lookup of an object's name.
+            let object_names = arguments.iter_mut().filter(|argument| argument.scalar_type.is_object_name());
+            object_names.for_each(|argument| argument.scalar_type = ScalarType::Oid);
         }
         let error = match resolve_function(name, &list_types(&arguments), self.context.time_zone) {
             Ok(resolution) => return self.apply_resolution(resolution, arguments),

@@ -6,7 +6,8 @@ use tidemark_catalog::RowOrder;
 use tidemark_expr::{AggregateExpr, ColumnOrder, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
-use super::scope::{Scope, Step, attach_steps};
+use super::constant_keys::KeyFolding;
+use super::scope::{Scope, Step, SubqueryKey, attach_steps};
 use super::{Binder, Typed, count_nodes};
 use crate::ast::Expr;
 use crate::logical::{ColumnId, ColumnSet, Node, Operator};
@@ -34,6 +35,7 @@ pub(super) struct SetKey {
     pub value: Typed,
     /// The index of the only target that the key stands for, if it names a constant or a repeated one.
     pub only_target: Option<usize>,
+    pub folding: KeyFolding,
 }
 
 /// Returns `expression` with the value of each of `keys` in place of its column.
@@ -95,7 +97,7 @@ impl Binder<'_> {
     }
 
     /// Returns whether the expression that is being bound is a key of several grouping sets, or can read one.
-    fn is_compared_with_set_keys(&self) -> bool {
+    pub(super) fn is_compared_with_set_keys(&self) -> bool {
         let frame = self.frames.last().filter(|frame| frame.has_grouping_sets);
         frame.is_some_and(|frame| frame.clause.allows_aggregates || frame.set_keys.is_empty())
     }
@@ -104,19 +106,36 @@ impl Binder<'_> {
     ///
     /// A key is NULL where its set is absent, so it matters which key an expression reads. That is decided for each
     /// node of the syntax, because a bound expression has lost some casts and has parts that nobody wrote.
-    pub(super) fn replace_set_key(&self, value: Typed) -> Typed {
+    pub(super) fn replace_set_key(&self, value: Typed, has_stable_call: bool) -> Typed {
         let frame = self.frames.last().filter(|frame| !frame.set_keys.is_empty() && frame.clause.allows_aggregates);
-        let Some(frame) = frame.filter(|_| value.expression.as_literal().is_none()) else { return value };
-        match find_equal_keys(&value, &frame.set_keys).min_by_key(|key| key.only_target) {
+        let Some(frame) = frame else { return value };
+        // A literal reads a key only if both are results of stable calls, such as `current_database()`.
+        let is_read = |key: &&SetKey| {
+            value.expression.as_literal().is_none() || (has_stable_call && key.folding == KeyFolding::Stable)
+        };
+        match find_equal_keys(&value, &frame.set_keys).filter(is_read).min_by_key(|key| key.only_target) {
             Some(key) => Typed::new(ScalarExpr::Column(key.id), value.scalar_type),
             None => value,
         }
     }
 
+    /// Binds a key of a window. Unlike a part of an expression, a literal reads an equal key of grouping sets.
+    pub(super) fn bind_window_key(&mut self, expression: &Expr) -> SqlResult<ScalarExpr> {
+        let mut value = self.bind_expression(expression)?;
+        if value.expression.as_literal().is_none() {
+            return Ok(value.expression);
+        }
+        if value.scalar_type == ScalarType::Unknown {
+            value.scalar_type = ScalarType::Text;
+        }
+        let keys = find_equal_keys(&value, &self.get_frame().set_keys).filter(|key| key.folding != KeyFolding::Stable);
+        Ok(keys.min_by_key(|key| key.only_target).map_or(value.expression, |key| ScalarExpr::Column(key.id)))
+    }
+
     /// If `expression` is evaluated after a grouping and repeats one of its keys that has a subquery, returns that key.
-    pub(super) fn find_subquery_key(&self, expression: &Expr) -> Option<Typed> {
+    pub(super) fn find_subquery_key(&self, expression: &Expr) -> Option<&SubqueryKey> {
         let frame = self.frames.last().filter(|frame| frame.clause.allows_aggregates)?;
-        frame.subquery_keys.iter().find(|(syntax, _)| syntax == expression).map(|(_, key)| key.clone())
+        frame.subquery_keys.iter().find(|key| key.syntax == *expression)
     }
 
     /// Binds `GROUPING(arguments)`.
@@ -127,7 +146,10 @@ impl Binder<'_> {
             )));
         }
         let first_reference = self.references.len();
-        let bind_key = |key| self.find_subquery_key(key).map_or_else(|| self.bind_expression(key), Ok);
+        let bind_key = |argument| match self.find_subquery_key(argument) {
+            Some(key) => Ok(key.column.clone()),
+            None => self.bind_expression(argument),
+        };
         let arguments = arguments.iter().map(bind_key).collect::<SqlResult<Vec<_>>>()?;
         let id = self.allocate_column(false);
         let frame = self.find_aggregating_frame(first_reference)?;

@@ -10,6 +10,7 @@ mod catalog_function;
 mod catalog_reader;
 mod collation;
 mod comparison;
+mod constant_keys;
 mod copy;
 mod ddl;
 mod dependents;
@@ -209,6 +210,10 @@ struct Binder<'a> {
     stored: StoredState,
     relation_count: usize,
     copied_node_count: usize,
+    /// Grows with each call that PostgreSQL declares `STABLE`. See [`constant_keys`].
+    stable_call_count: usize,
+    /// The number of steps that functions which are defined in SQL have added.
+    macro_step_count: usize,
 }
 
 impl<'a> Binder<'a> {
@@ -241,6 +246,8 @@ impl<'a> Binder<'a> {
             stored: StoredState::default(),
             relation_count: 0,
             copied_node_count: 0,
+            stable_call_count: 0,
+            macro_step_count: 0,
         }
     }
 
@@ -280,6 +287,7 @@ impl<'a> Binder<'a> {
         if value.scalar_type == ScalarType::Int2Vector && matches!(target, ScalarType::Array(_)) {
             value.expression = self.refuse_lower_bound(value.expression)?;
         }
+        self.count_stable_cast(value.scalar_type, target);
         let literal_zone = self.stored.literal_zone.or(self.context.literal_time_zone);
         let literal_zone = literal_zone.filter(|_| value.scalar_type == ScalarType::Unknown);
         match self.cast_object_name(&value, target, context)? {

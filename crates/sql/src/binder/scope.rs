@@ -195,6 +195,14 @@ pub(super) fn attach_steps(input: Node, steps: Vec<Step>) -> Node {
     steps.into_iter().fold(input, |input, step| step.attach(input))
 }
 
+/// A group key with a subquery, which a second binding would give other columns.
+pub(super) struct SubqueryKey {
+    pub syntax: Expr,
+    pub column: Typed,
+    /// Whether its only subqueries are the definitions of catalog functions, which are plain calls in PostgreSQL.
+    pub is_catalog_lookup: bool,
+}
+
 /// The state of one query level.
 pub(super) struct Frame {
     pub scope: Scope,
@@ -212,8 +220,7 @@ pub(super) struct Frame {
     pub grouping_calls: Vec<(ColumnId, Vec<ScalarExpr>)>,
     /// With several grouping sets, the keys in the order of `GROUP BY`.
     pub set_keys: Vec<SetKey>,
-    /// The syntax and the column of each group key with a subquery, which a second binding would give other columns.
-    pub subquery_keys: Vec<(Expr, Typed)>,
+    pub subquery_keys: Vec<SubqueryKey>,
     /// Whether there are several grouping sets. It is set before their keys are bound.
     pub has_grouping_sets: bool,
     /// Whether an earlier operand of `CASE`, `COALESCE`, `AND` or `OR` can skip the expression that is being bound.

@@ -5,11 +5,12 @@ use tidemark_catalog::{RowOrder, check_column_count};
 use tidemark_expr::{ColumnOrder, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
+use super::constant_keys::{KeyFolding, build_constant_key_error};
 use super::expression::derive_column_name;
 use super::grouping::{Grouping, SetKey, are_equal_without_marks};
 use super::order::convert_to_positions;
 use super::query::BoundQuery;
-use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, attach_steps, find_column};
+use super::scope::{Clause, Frame, Scope, ScopeColumn, Step, SubqueryKey, attach_steps, find_column};
 use super::window::{Expansion, resolve_window};
 use super::{Binder, Typed, build_syntax_error};
 use crate::ast::{Expr, GroupBy, OrderItem, Select, SelectItem};
@@ -36,6 +37,10 @@ struct Computed<'a> {
     /// With grouping sets, such a key is NULL only in that target and not wherever its value occurs. A volatile one
     /// has a value of its own.
     only_target: Option<usize>,
+    /// It is `Variable` except for a key of several grouping sets.
+    folding: KeyFolding,
+    /// Whether a group key is the position or the name of a target.
+    is_target_reference: bool,
 }
 
 /// The bound clauses above `GROUP BY`.
@@ -49,6 +54,54 @@ struct Projection<'a> {
     window_steps: Vec<Step>,
     having: Option<ScalarExpr>,
     having_steps: Vec<Step>,
+}
+
+impl Projection<'_> {
+    /// Lists the expressions in which PostgreSQL does not read the constant key `key_id`: all but the output at
+    /// `key_index` and, unless that repeats an earlier output, the window keys that consist of it.
+    fn list_folded_scalars(&mut self, key_id: ColumnId, key_index: Option<usize>) -> Vec<&mut ScalarExpr> {
+        let is_repeated = key_index.is_some_and(|index| {
+            self.computed[..index].iter().any(|output| output.source == self.computed[index].source)
+        });
+        let outputs = self.computed.iter_mut().enumerate().filter(|(index, _)| Some(*index) != key_index);
+        let mut scalars =
+            Vec::from_iter(outputs.map(|(_, output)| &mut output.value.expression).chain(&mut self.having));
+        for step in self.steps.iter_mut().chain(&mut self.window_steps).chain(&mut self.having_steps) {
+            match step {
+                Step::Window(window) => {
+                    let window_keys =
+                        window.order.iter_mut().map(|(scalar, _)| scalar).chain(&mut window.partition_key);
+                    scalars.extend(window_keys.filter(|scalar| is_repeated || scalar.as_column() != Some(key_id)));
+                    scalars.extend(window.functions.iter_mut().flat_map(|(_, function)| function.list_scalars_mut()))
+                }
+                _ => scalars.extend(step.list_scalars_mut()),
+            }
+        }
+        scalars
+    }
+
+    /// Replaces the reads of `key` with its value where PostgreSQL folds them. Returns false if that is not known.
+    fn fold_constant_key(&mut self, key: &Computed<'_>) -> bool {
+        if matches!(key.folding, KeyFolding::Variable | KeyFolding::Stable) {
+            return true;
+        }
+        let is_key =
+            |output: &Computed<'_>| output.value == Typed::new(ScalarExpr::Column(key.id), key.value.scalar_type);
+        let is_target = |output: &Computed<'_>| is_key(output) && output.source == key.source;
+        let key_index = key.only_target.or_else(|| self.computed.iter().position(is_target));
+        let key_index = key_index.or_else(|| self.computed.iter().position(is_key));
+        // Another spelling can differ by a cast that has no node here.
+        let first_equal = self.computed.iter().find(|output| is_key(output) || output.value == key.value);
+        let is_same_syntax = key.is_target_reference || first_equal.is_none_or(|output| output.source == key.source);
+        let scalars = self.list_folded_scalars(key.id, key_index);
+        let KeyFolding::Constant(constant) = &key.folding else {
+            return is_same_syntax && scalars.iter().all(|scalar| !scalar.list_columns().contains(&key.id));
+        };
+        for scalar in scalars {
+            scalar.replace_columns(|id| if id == key.id { constant.clone() } else { ScalarExpr::Column(id) });
+        }
+        is_same_syntax
+    }
 }
 
 /// Returns the index of the target that `expression` in `clause` names, by position or by output name.
@@ -104,9 +157,10 @@ impl Binder<'_> {
         let mut sets =
             group_by.map_or_else(|| vec![ColumnSet::new()], |group_by| group_by.sets.iter().map(to_ids).collect());
         if sets.len() > 1 {
-            for Computed { id, value, only_target, .. } in &keys {
+            for Computed { id, value, only_target, folding, .. } in &keys {
                 value.expression.list_columns().iter().chain([id]).for_each(|id| self.columns[*id].is_nullable = true);
-                self.get_frame().set_keys.push(SetKey { id: *id, value: value.clone(), only_target: *only_target });
+                let key = SetKey { id: *id, value: value.clone(), only_target: *only_target, folding: folding.clone() };
+                self.get_frame().set_keys.push(key);
             }
         }
         let mut projection = self.bind_projection(select, order_by, &targets, &keys)?;
@@ -117,13 +171,32 @@ impl Binder<'_> {
             || !frame.grouping_calls.is_empty()
         {
             let written_keys: ColumnSet = keys.iter().map(|key| key.id).collect();
-            let keys = self.rewrite_grouped_columns(&node, keys, &sets, &mut projection)?;
+            let grouped_keys = self.rewrite_grouped_columns(&node, &keys, &sets, &mut projection)?;
+            self.fold_constant_keys(&keys, &sets, &mut projection)?;
+            let keys = grouped_keys;
             self.record_key_representations(&keys, &written_keys)?;
             let dependent_columns = keys.iter().map(|(id, _)| *id).filter(|id| !written_keys.contains(id));
             sets.iter_mut().for_each(|set| set.extend(dependent_columns.clone()));
             node = self.build_reduce(node, keys, &sets)?;
         }
         self.attach_projection(node, projection, select.is_distinct)
+    }
+
+    /// Folds the constants among `keys` that one of `sets` omits. A stored view is not refused: it must stay readable.
+    fn fold_constant_keys(
+        &self,
+        keys: &[Computed<'_>],
+        sets: &[ColumnSet],
+        projection: &mut Projection<'_>,
+    ) -> SqlResult<()> {
+        let mut visited_ids = ColumnSet::new();
+        for key in keys.iter().filter(|key| !sets.iter().all(|set| set.contains(&key.id)) && visited_ids.insert(key.id))
+        {
+            if !projection.fold_constant_key(key) && !self.stored.is_existing_view {
+                return Err(build_constant_key_error());
+            }
+        }
+        Ok(())
     }
 
     /// Passes the `keys` that the grouping has added to [`Self::read_column`]. Each is a copy of an input column.
@@ -264,12 +337,18 @@ impl Binder<'_> {
                 _ => find_target(targets, expression, "GROUP BY")?,
             };
             let source = target.map_or(Source::Syntax(expression), |index| targets[index].source.clone());
-            let step_count = self.get_frame().steps.len();
+            let (step_count, earlier_count) = (self.get_frame().steps.len(), self.stable_call_count);
+            let macro_step_count = self.macro_step_count;
             let value = self.bind_in_clause(Clause::new("GROUP BY"), |binder| binder.bind_source(&source))?;
             let value = self.resolve_unknown(value)?;
             let first_target = targets.iter().position(|target| target.source == source);
-            let is_separate = |index: &usize| first_target != Some(*index) || value.expression.as_literal().is_some();
             let has_sets = group_by.sets.len() > 1;
+            let folding = match has_sets {
+                true => KeyFolding::classify_key(&value.expression, self.stable_call_count > earlier_count),
+                false => KeyFolding::Variable,
+            };
+            let is_literal = value.expression.as_literal().is_some() && folding != KeyFolding::Stable;
+            let is_separate = |index: &usize| first_target != Some(*index) || is_literal;
             let can_differ = has_sets || value.expression.is_volatile();
             let only_target = target.or(first_target).filter(|index| can_differ && is_separate(index));
             // A cast can leave the expression unchanged. With grouping sets, it still makes another key.
@@ -294,9 +373,15 @@ impl Binder<'_> {
                 && only_target.is_none()
             {
                 self.derived_names.copy_collation(&value, id);
-                self.get_frame().subquery_keys.push((syntax.clone(), key));
+                let is_catalog_lookup =
+                    self.get_frame().steps.len() - step_count == self.macro_step_count - macro_step_count;
+                self.get_frame().subquery_keys.push(SubqueryKey {
+                    syntax: syntax.clone(),
+                    column: key,
+                    is_catalog_lookup,
+                });
             }
-            keys.push(Computed { source, value, id, only_target });
+            keys.push(Computed { source, value, id, only_target, folding, is_target_reference: target.is_some() });
         }
         self.get_frame().input_steps = self.take_steps();
         Ok(keys)
@@ -304,12 +389,14 @@ impl Binder<'_> {
 
     /// Binds `source` as a new column. If it repeats the syntax of one of the group `keys`, it reads that key.
     fn compute_column<'e>(&mut self, source: Source<'e>, keys: &[Computed<'e>]) -> SqlResult<Computed<'e>> {
-        let value = match keys.iter().find(|key| key.source == source) {
+        let key = keys.iter().find(|key| key.source == source);
+        let value = match key {
             Some(key) => self.copy_value(&key.value)?,
             None => self.bind_source(&source)?,
         };
-        let value = self.replace_set_key(value);
-        Ok(Computed { id: self.allocate_output_column(&value), source, value, only_target: None })
+        let value = self.replace_set_key(value, key.is_some_and(|key| key.folding == KeyFolding::Stable));
+        let id = self.allocate_output_column(&value);
+        Ok(Computed { id, source, value, only_target: None, folding: KeyFolding::Variable, is_target_reference: false })
     }
 
     /// Allocates the column of a select list that holds `value`.
@@ -391,7 +478,7 @@ impl Binder<'_> {
     fn rewrite_grouped_columns(
         &mut self,
         input: &Node,
-        mut keys: Vec<Computed<'_>>,
+        keys: &[Computed<'_>],
         sets: &[ColumnSet],
         projection: &mut Projection<'_>,
     ) -> SqlResult<Vec<(ColumnId, ScalarExpr)>> {
@@ -414,10 +501,11 @@ impl Binder<'_> {
         };
         let key_ids: Vec<_> = keys.iter().map(|key| key.id).collect();
         // Any other expression with the value of several keys reads the one of the first target.
+        let mut keys = Vec::from_iter(keys);
         keys.sort_by_key(|key| key.only_target);
         for key in keys {
             if !grouping.keys.iter().any(|(id, _)| *id == key.id) {
-                grouping.keys.push((key.id, key.value.expression));
+                grouping.keys.push((key.id, key.value.expression.clone()));
             }
         }
         // A column of `USING` that has the value of the right side also determines the left one.

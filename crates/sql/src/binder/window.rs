@@ -107,10 +107,10 @@ impl Binder<'_> {
 
     fn bind_window(&mut self, spec: &WindowSpec) -> SqlResult<Window> {
         check_column_count(spec.partition_by.len() + spec.order_by.len())?;
-        let partition_key = self.bind_expressions(&spec.partition_by)?.into_iter().map(|key| key.expression).collect();
+        let partition_key = spec.partition_by.iter().map(|key| self.bind_window_key(key)).collect::<SqlResult<_>>()?;
         let order = spec.order_by.iter().map(|item| {
             let direction = ColumnOrder { column: 0, descending: item.descending, nulls_first: item.nulls_first };
-            Ok((self.bind_expression(&item.expression)?.expression, direction))
+            Ok((self.bind_window_key(&item.expression)?, direction))
         });
         Ok(Window {
             partition_key,

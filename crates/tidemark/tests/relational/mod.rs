@@ -109,6 +109,22 @@ async fn grouping_sets_keep_equal_targets_separate() {
 }
 
 #[tokio::test]
+async fn a_constant_rollup_key_keeps_its_value_inside_an_expression() {
+    compare_script("constant_group_keys.sql").await;
+}
+
+#[tokio::test]
+async fn a_constant_rollup_key_is_refused_where_its_folding_is_unknown() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    let key = "coalesce('a', current_database())";
+    let query = format!("SELECT {key} GROUP BY ROLLUP ({key}) ORDER BY GROUPING({key})");
+    assert_eq!(crate::common::query_rows(&client, &query).await, ["a", "NULL"]);
+    let query = format!("SELECT {key} IS NULL GROUP BY ROLLUP ({key})");
+    assert_eq!(crate::common::query_error(&client, &query).await.0, "0A000");
+}
+
+#[tokio::test]
 async fn volatile_functions_are_called_for_each_row() {
     compare_script("volatile.sql").await;
 }

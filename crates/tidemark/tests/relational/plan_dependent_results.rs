@@ -41,13 +41,3 @@ async fn the_error_of_an_unjoined_group_appears_at_the_commit() {
     query_rows(&client, "COMMIT").await;
     assert_eq!(query_error(&client, "TABLE dock_totals").await.0, "22012");
 }
-
-#[tokio::test]
-async fn a_constant_rollup_key_is_null_inside_an_expression_of_the_total() {
-    let cluster = TestCluster::start_small();
-    let client = cluster.connect(0).await;
-    for key in ["upper('a')", "(1 + 1)"] {
-        let query = format!("SELECT GROUPING({key}), {key} IS NULL GROUP BY ROLLUP ({key}) ORDER BY 1");
-        assert_eq!(query_rows(&client, &query).await, ["0|f", "1|t"], "{query}");
-    }
-}
