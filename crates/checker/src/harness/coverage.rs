@@ -1,13 +1,16 @@
 //! Shows from the nodes' metrics and the history that a run took the paths that it is meant to check.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use super::http::fetch_page;
 use super::network::HTTP_PORT;
 use super::topology::Topology;
+use crate::workload::RECOVERY_TIMEOUT;
 
 const CACHE_HITS: &str = "cache hits";
 const PREFETCH_HITS: &str = "prefetch hits";
@@ -50,6 +53,17 @@ const MIN_CHECKED_STEP_COUNT: usize = 10;
 async fn fetch_metrics(cluster: &Cluster, node: usize) -> anyhow::Result<String> {
     let page = fetch_page(&*cluster.platform, cluster.network.get_address(node, HTTP_PORT), "/metrics").await;
     page.with_context(|| format!("cannot read the metrics of {}", cluster.topology.get_node_name(node)))
+}
+
+/// A node that has restarted within the node timeout is listed as up before it serves HTTP.
+async fn wait_for_metrics(cluster: &Cluster, node: usize) -> anyhow::Result<String> {
+    let started_at = Instant::now();
+    loop {
+        match fetch_metrics(cluster, node).await {
+            Err(_) if started_at.elapsed() < RECOVERY_TIMEOUT => sleep(Duration::from_millis(50)).await,
+            result => return result,
+        }
+    }
 }
 
 fn sum_samples(page: &str, metric: &str, label_suffix: &str) -> usize {
@@ -95,7 +109,7 @@ impl Coverage {
     pub async fn record_step(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         let mut pages = std::mem::take(self.saved_pages.get_mut());
         for node in cluster.list_nodes() {
-            pages.push((node, cluster.get_process(node)?.get_id(), fetch_metrics(cluster, node).await?));
+            pages.push((node, cluster.get_process(node)?.get_id(), wait_for_metrics(cluster, node).await?));
         }
         self.record_pages(cluster.topology, &pages);
         Ok(())

@@ -30,7 +30,7 @@ use tokio::time::Instant;
 
 use crate::gaps::Gaps;
 use crate::history::Promise;
-use crate::workload::{RECOVERY_TIMEOUT, Report, Workload, WorkloadOptions};
+use crate::workload::{Frontends, RECOVERY_TIMEOUT, Report, Workload, WorkloadOptions};
 use ambiguity::compute_ambiguous_duration;
 use cluster::Cluster;
 use coverage::Coverage;
@@ -119,8 +119,8 @@ impl std::fmt::Display for RunResult {
     }
 }
 
-/// A cluster under load.
-struct Run {
+/// A cluster under load. A caller with a further workload runs its steps one at a time.
+pub struct Run {
     workload: Workload,
     cluster: Cluster,
     directory: PathBuf,
@@ -130,6 +130,19 @@ struct Run {
 }
 
 impl Run {
+    /// Starts a cluster that has the nodes for `schedule`, and the workload.
+    pub async fn start_for_schedule(options: &RunOptions, schedule: &[Step]) -> anyhow::Result<Self> {
+        let has_serving_workers = schedule.iter().flatten().any(|fault| fault.target == Target::Serving);
+        let default_topology = if has_serving_workers { Topology::WITH_SERVING } else { Topology::DEFAULT };
+        let mut topology = options.topology.unwrap_or(default_topology);
+        topology.has_zones |= schedule.iter().flatten().any(|fault| fault.kind == FaultKind::ZoneLoss);
+        let mut founder_count = topology.coordinator_count;
+        if schedule.iter().flatten().next().is_some_and(|fault| fault.kind == FaultKind::CoordinatorGrowth) {
+            (founder_count, topology.coordinator_count) = (MIN_REDUNDANT_COUNT, MIN_REDUNDANT_COUNT + 2);
+        }
+        Self::start(options, topology, founder_count).await
+    }
+
     async fn start(options: &RunOptions, topology: Topology, founder_count: usize) -> anyhow::Result<Self> {
         let directory = options.platform.create_run_directory(options.workload.seed)?;
         let start = async {
@@ -147,12 +160,18 @@ impl Run {
         Ok(Self { workload, cluster, directory, random, coverage, steps: Vec::new() })
     }
 
+    /// Returns the frontends of the cluster.
+    pub fn get_frontends(&self) -> anyhow::Result<Frontends> {
+        self.cluster.get_frontends()
+    }
+
     /// Logs `event` with the time on the history's clock.
     fn log_event(&self, event: impl std::fmt::Display) -> anyhow::Result<()> {
         self.cluster.log_event(&format!("{:.3?} {event}", self.workload.get_elapsed()))
     }
 
-    async fn run_step(&mut self, step: &Step, settle_time: Duration) -> anyhow::Result<()> {
+    /// Injects the faults of `step`, undoes them, and waits for the recovery and `settle_time`.
+    pub async fn run_step(&mut self, step: &Step, settle_time: Duration) -> anyhow::Result<()> {
         let (mut injections, mut nodes) = (Vec::new(), Vec::new());
         for fault in step {
             let excluded = if fault.kind == FaultKind::Repartition { &[] } else { nodes.as_slice() };
@@ -246,7 +265,7 @@ impl Run {
     }
 
     /// Checks the history. An error in `result` counts as a violation.
-    async fn finish_run(self, options: &RunOptions, result: anyhow::Result<()>) -> RunResult {
+    pub async fn finish_run(self, options: &RunOptions, result: anyhow::Result<()>) -> RunResult {
         if let Err(error) = result {
             self.workload.report_violation(Promise::Availability, format!("{error:#}"));
             self.report_lost_cuts();
@@ -267,15 +286,7 @@ impl Run {
 /// Starts a cluster, runs `schedule` under load, and checks the history. The schedule ends at the first
 /// step from which the cluster does not recover.
 pub async fn run_schedule(options: &RunOptions, schedule: &[Step]) -> anyhow::Result<RunResult> {
-    let has_serving_workers = schedule.iter().flatten().any(|fault| fault.target == Target::Serving);
-    let default_topology = if has_serving_workers { Topology::WITH_SERVING } else { Topology::DEFAULT };
-    let mut topology = options.topology.unwrap_or(default_topology);
-    topology.has_zones |= schedule.iter().flatten().any(|fault| fault.kind == FaultKind::ZoneLoss);
-    let mut founder_count = topology.coordinator_count;
-    if schedule.iter().flatten().next().is_some_and(|fault| fault.kind == FaultKind::CoordinatorGrowth) {
-        (founder_count, topology.coordinator_count) = (MIN_REDUNDANT_COUNT, MIN_REDUNDANT_COUNT + 2);
-    }
-    let mut run = Run::start(options, topology, founder_count).await?;
+    let mut run = Run::start_for_schedule(options, schedule).await?;
     let result = async {
         for step in schedule {
             run.run_step(step, options.settle_time).await.map_err(|error| error.context(format!("after {step:?}")))?;

@@ -4,6 +4,7 @@ mod access;
 mod certificates;
 mod connections;
 mod encodings;
+mod fault_schedules;
 mod faults;
 mod ownership;
 mod random_changes;

@@ -73,7 +73,7 @@ async fn read_table(client: &Client, table: &str) -> Option<Vec<String>> {
     }
 }
 
-fn read_seed() -> u64 {
+pub fn read_seed() -> u64 {
     std::env::var("SOURCE_TEST_SEED").map_or(1, |text| text.parse().unwrap())
 }
 
