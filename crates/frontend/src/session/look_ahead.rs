@@ -125,6 +125,7 @@ impl Session {
         }
         match literals {
             Some(literals) => self.attach_literals(parsed, compiled, literals),
+            None if self.may_have_outdated_parameter_types(&compiled) => None,
             None => Some(Prepared::new(Some(parsed.clone()), compiled)),
         }
     }

@@ -199,45 +199,20 @@ impl Session {
         let (mut has_waited, mut has_waited_for_sources) = (false, false);
         loop {
             let result = self.prepare_for_current_catalog(parsed, parameter_hints).await;
-            let has_undefined_name = result.as_ref().is_err_and(|error| UNDEFINED_NAME_STATES.contains(&error.state));
+            if !has_waited_for_sources && self.is_before_recency_wait() {
+                has_waited_for_sources = true;
+                if Box::pin(self.wait_for_upstream_columns(parsed, result.as_deref())).await? {
+                    continue;
+                }
+            }
             match result {
-                Err(error) if has_undefined_name && !has_waited => {
-                    if error.state == SqlState::UNDEFINED_COLUMN
-                        && !has_waited_for_sources
-                        && Box::pin(self.wait_for_added_columns(parsed)).await?
-                    {
-                        has_waited_for_sources = true;
-                        continue;
-                    }
+                Err(error) if UNDEFINED_NAME_STATES.contains(&error.state) && !has_waited => {
                     Box::pin(self.wait_for_future_as_of(parsed, error)).await?
                 }
                 result => return result,
             }
             has_waited = true;
         }
-    }
-
-    /// With `real_time_recency`, waits for the sources of the tables that `parsed` may name, and returns whether there are any. Only a
-    /// plan would tell which it does name.
-    async fn wait_for_added_columns(&mut self, parsed: &Parsed) -> SqlResult<bool> {
-        if !self.settings.has_real_time_recency || self.transaction.snapshot.is_some() {
-            return Ok(false);
-        }
-        let (frontend, text) = (self.frontend.clone(), parsed.get_text().to_ascii_lowercase());
-        let catalog = frontend.node.control.get_metadata().catalog.clone();
-        let is_named = |id| {
-            catalog
-                .get_item(id)
-                .is_some_and(|item| text.contains(&item.name.item.to_ascii_lowercase().replace('"', "\"\"")))
-        };
-        let sources =
-            catalog.get_sources().list_sources().filter(|source| source.tables.iter().any(|table| is_named(table.id)));
-        let waits = Vec::from_iter(sources.map(|source| frontend.sources.wait_for_upstream(source)));
-        self.timeline.discard_oracle_answer();
-        let results = self.connection.wait_for(futures::future::join_all(waits)).await.map_err(|error| {
-            error.with_detail("The statement was waiting for a source because of real_time_recency.")
-        })?;
-        Ok(results.iter().any(Result::is_ok))
     }
 
     /// Waits until the `AS OF` time of `parsed` is published. Fails with `error`, which is about an undefined name, if that
@@ -339,13 +314,17 @@ impl Session {
         }
     }
 
-    /// Pairs `compiled`, a plan of the template `parsed`, with `literals`, unless only the binder can convert one of them.
+    /// Pairs `compiled`, a plan of the template `parsed`, with `literals`, unless only the binder can convert one of them, or the
+    /// wait for a source can still change its type.
     pub(super) fn attach_literals(
         &self,
         parsed: &Arc<Parsed>,
         compiled: Arc<Compiled>,
         literals: &Literals<'_>,
     ) -> Option<Arc<Prepared>> {
+        if self.may_have_outdated_parameter_types(&compiled) {
+            return None;
+        }
         let values = literals.pack_parameters(&compiled.parameter_types, self.settings.bind_context.time_zone)?;
         let literals = Some((literals.list_types(), values));
         Some(Arc::new(Prepared {

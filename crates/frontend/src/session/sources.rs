@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tidemark_catalog::{Catalog, CatalogOp, Source, build_unreadable_error};
 use tidemark_client::ControlClient;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState, Timestamp};
@@ -19,7 +19,11 @@ use super::Session;
 use super::execute::Position;
 use super::prepare::Prepared;
 use super::transaction::Block;
-use crate::statement::{Action, Compiled};
+use crate::statement::{Action, Compiled, Parsed};
+
+/// Beside those of class 22, the errors of planning that an added or widened upstream column can remove.
+const OUTDATED_COLUMN_STATES: [SqlState; 3] =
+    [SqlState::UNDEFINED_COLUMN, SqlState::UNDEFINED_FUNCTION, SqlState::DATATYPE_MISMATCH];
 
 /// The tables of sources on which a statement depends.
 #[derive(Default)]
@@ -125,6 +129,52 @@ impl Session {
                 Ok(())
             }
         }
+    }
+
+    /// Returns whether `real_time_recency` can still change the columns of the tables of sources for this transaction.
+    pub(super) fn is_before_recency_wait(&self) -> bool {
+        self.settings.has_real_time_recency && self.transaction.snapshot.is_none()
+    }
+
+    /// Returns whether a parameter of `compiled` may have the type of a column that the upstream has widened since. It would keep that.
+    pub(super) fn may_have_outdated_parameter_types(&self, compiled: &Compiled) -> bool {
+        self.is_before_recency_wait()
+            && compiled.has_inferred_types()
+            && !compiled.get_row_source().source_inputs.tables.is_empty()
+    }
+
+    /// Waits for the sources whose upstream columns may change `result`, the plan of `parsed`, in a way that a later plan cannot
+    /// correct. Returns whether there are any.
+    pub(super) async fn wait_for_upstream_columns(
+        &mut self,
+        parsed: &Parsed,
+        result: Result<&Prepared, &SqlError>,
+    ) -> SqlResult<bool> {
+        let frontend = self.frontend.clone();
+        let (catalog, named_inputs) =
+            (frontend.node.control.get_metadata().catalog.clone(), &mut SourceInputs::default());
+        let inputs = match result {
+            Ok(Prepared { compiled, .. }) if self.may_have_outdated_parameter_types(compiled) => {
+                &compiled.get_row_source().source_inputs
+            }
+            Err(error) if error.state.0.starts_with(b"22") || OUTDATED_COLUMN_STATES.contains(&error.state) => {
+                // Only a plan would tell which relations the statement does name.
+                let text = parsed.get_text().to_ascii_lowercase();
+                let items = catalog.list_items();
+                let items =
+                    items.filter(|item| text.contains(&item.name.item.to_ascii_lowercase().replace('"', "\"\"")));
+                *named_inputs = SourceInputs::new(&catalog, &items.map(|item| item.id).collect());
+                &*named_inputs
+            }
+            _ => return Ok(false),
+        };
+        let sources = catalog.get_sources().list_sources().filter(|source| inputs.is_written_by(source));
+        let waits = Vec::from_iter(sources.map(|source| frontend.sources.wait_for_upstream(source)));
+        self.timeline.discard_oracle_answer();
+        let results = self.connection.wait_for(join_all(waits)).await.map_err(|error| {
+            error.with_detail("The statement was waiting for a source because of real_time_recency.")
+        })?;
+        Ok(results.iter().any(Result::is_ok))
     }
 
     /// Fails with 40001 if `compiled`, the plan that is about to run at `timestamp`, would read a table before its first
