@@ -9,10 +9,17 @@ was seen once with a `regclass` column, while the upstream steadily dropped and 
 **Cause.** `object_names` in `crates/source/src/postgres/describe.sql` hashes all of `pg_type`, including the row types of temporary tables. `StreamReader::reach_position` runs
 `check_schema` before it queues a finished snapshot. `list_stale_tables` then finds another hash, and the snapshot is discarded.
 
-**Status.** Open. `tests/known_issues/upstream_ddl_starves_snapshot.py` shows it.
-With a column list in the publication that omits the column, the source follows the same load.
+**Fix.** A snapshot is right at its own position, whatever DDL follows. After one snapshot was discarded, the check of the next defers the staleness of its tables, so it commits. The following check requests
+its successor. This covers `regclass` and all other steady DDL, except for changed enum and composite types, whose values the upstream prints with its current catalog. After four discards without a
+new table, the source is `stalled` with that cause, and tries again.
 
-**Fixes that were considered, and not implemented.**
+**Cost.** Such a source takes two snapshots per step for as long as the DDL lasts: 49 table snapshots in the 19 s of the original load. If an object is renamed while the second one is read, its rows can have both
+names until the next snapshot. A single rename cannot cause that, because it discards the first.
+
+**Tests.** `snapshots_commit_while_steady_ddl_outdates_each_one` and `a_source_reports_that_steady_ddl_invalidates_its_snapshots` in `crates/tidemark/tests/sources/snapshots.rs`. Both fail on a06c800f.
+The first once also truncated a followed table every 2 ms. No snapshot can then lock that table in time, and the source fails with that cause.
+
+**Options.** The fix is the first, limited to a retry.
 
 | Change | Risk |
 |---|---|

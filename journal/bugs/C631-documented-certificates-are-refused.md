@@ -17,5 +17,5 @@ key exchange.
 **Second fix.** TLS 1.2 also requires the curve of the certificate among the key exchanges, so the client offers ECDH on P-521 (source/src/postgres/key_exchange.rs). The same
 test has three such cases, and fails on f5b7a5d5.
 
-**Open.** `postgres-protocol` refuses SCRAM verifiers of more than 100,000 iterations, with a constant. PostgreSQL's default is 4,096. Lifting it needs a SCRAM client of our own.
-`tests/known_issues/many_scram_iterations_refuse_source.py` is its expected failure.
+**Third fix.** `postgres-protocol` refuses SCRAM verifiers of more than 100,000 iterations, with a constant. source/src/postgres/scram.rs is a client without that limit. Its key derivation yields, so the
+10 s of a connection attempt bound it. Each connection pays for all iterations, as with libpq. `a_verifier_may_have_more_than_100000_iterations` in `crates/tidemark/tests/sources/access.rs` fails on a06c800f.

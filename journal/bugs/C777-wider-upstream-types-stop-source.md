@@ -14,3 +14,6 @@
 
 **Open.** An integer that becomes `numeric` still stops the source, and the table must be added again. History, archives, indexes and running
 dataflows rely on one encoding per column. Keeping the integer type here would give other answers for a division.
+
+Dropping the column here and adding it with the new type was considered too. It would change the order of the columns, cannot work for a key, and would break each dependent view and index.
+`tests/known_issues/numeric_column_stops_source.py` is the expected failure.

@@ -7,15 +7,29 @@ kept that row. Another did the same with the parent of a published partition, wi
 
 **Cause.** A published schema suspends the filters of its tables, and a published parent supplies its own. `ADD` and `DROP` insert and delete one catalog row, and update none.
 
-**Partial fix.** The description of such a table has the upstream's count of deleted rows of `pg_publication_namespace` or `pg_publication_rel`. For a table that moves into a
-published schema and back, it has the `xmin` of its `pg_depend` row, which is exact.
+A third form appeared during the fix: without `publish_via_partition_root`, a partition that is published through its parent gets a filter when it is briefly published itself.
 
-**Cost.** Dropping a schema from any publication of the database causes a snapshot of the tables with a filter, and so does adding the first schema to the source's publication. Dropping
-a table from any publication causes one of the partitions that are published without their root. After such a drop, so does a reset of the statistics.
+**First attempt.** The description had the upstream's statistics of deleted rows of those catalogs. They arrive up to 10 s late, never with `track_counts = off`, and they caused C1034.
+This entry then claimed that no exact fix exists for the parent, because the stream has no message and every visible catalog row is as before. It overlooked the invisible rows.
 
-**Test.** `rows_are_repaired_after_another_published_object_has_briefly_changed_their_filter` in `crates/tidemark/tests/sources/reverted_changes.rs`. It fails on f5b7a5d5.
+| Option | Verdict |
+|---|---|
+| Evaluate the filter here | It removes extra rows, but cannot bring those that the upstream has omitted |
+| Refuse partitions that are published without their root | It refuses ordinary publications |
+| `pageinspect`, `pgstattuple` | They need an extension and privileges |
+| Count index entries with `EXPLAIN ANALYZE` | Chosen. A bitmap index scan counts deleted rows, and its heap scan does not. It needs no privilege, and the entries survived `VACUUM FULL` and `REINDEX` |
 
-**Open.** A session reports its statistics up to about 10 s late, and not while it is in a transaction. Until then the rows are wrong, also with `real_time_recency`. They stay wrong with
-`track_counts = off`, if a crash loses the count, or if the change falls between the export of a snapshot and its description. For the parent, no exact fix exists: the stream has no message,
-and every visible catalog row is as before. For the schema, the upstream could evaluate the filter on the rows that follow a `Relation` message; that is not built.
-`tests/known_issues/brief_publication_changes_row_filter.py` is the expected failure.
+**Fix.** source/src/postgres/filter_traces.rs. Each check counts the invisible rows that publish, in this publication, the schema of a filtered table, a partition or its ancestors. A further one causes a snapshot.
+
+- The slot's `catalog_xmin` keeps those rows until the source confirms a later position. So a source with such a partition confirms only positions that it had reached before a check.
+- A new row can replace a vacuumed one between two checks, so the description also has the greatest invisible OID, which bisection finds.
+- A snapshot stores the counts from before the creation of its slot, which waits for the transactions of all those rows.
+- The `xmin` of a filtered table's `pg_depend` row shows a move to another schema and back.
+
+**Cost.** One more round trip per check, with one `EXPLAIN` per such object, and 33 more while an invisible row exists. The upstream keeps its log up to 10 s longer. If the source may be a synchronous standby, it
+checks before each batch instead. An aborted `ALTER PUBLICATION ... ADD` of such an object causes a snapshot.
+
+**Limit.** A new row is missed if the OID counter has wrapped around since an earlier invisible row, and that row is vacuumed between the same two checks.
+
+**Tests.** `no_row_is_wrong_after_another_published_object_has_briefly_changed_its_filter` and `the_slot_keeps_the_trace_of_a_brief_row_filter_until_a_check` in
+`crates/tidemark/tests/sources/reverted_changes.rs`. Both fail on a06c800f, and pass on PostgreSQL 15 and 18. The first replaces a test that had to flush the statistics.

@@ -21,6 +21,8 @@ pub struct Batch {
     pub changes: Changes,
     /// Where the connector resumes after this batch, in its own notation.
     pub offset: String,
+    /// The upstream must keep its log from here on, if that precedes `offset`.
+    pub retained_offset: Option<String>,
     /// The upstream's clock at `offset`, as the value of a `timestamptz`.
     pub upstream_time_us: i64,
     /// Identifies the last transaction before `offset`, if the connector knows it.
@@ -83,7 +85,7 @@ impl BatchQueue {
         self.pushed.notify_one();
     }
 
-    /// Records that the commit of `offset` is published.
+    /// Records that the commit of `offset`, or of a later one, is published.
     pub fn set_stored_offset(&self, offset: String) {
         *self.stored_offset.lock() = Some(offset);
     }

@@ -64,7 +64,7 @@ impl<'a> Committer<'a> {
     /// Commits the batches of `queue` until it ends or one fails.
     pub async fn commit_batches(&mut self, queue: &BatchQueue) -> SourceResult<()> {
         while let Some(batch) = queue.pop_batches().await {
-            let offset = batch.offset.clone();
+            let offset = batch.retained_offset.as_ref().unwrap_or(&batch.offset).clone();
             self.commit_batch(batch).await?;
             queue.set_stored_offset(offset);
         }
@@ -72,7 +72,8 @@ impl<'a> Committer<'a> {
     }
 
     async fn commit_batch(&mut self, batch: Batch) -> SourceResult<()> {
-        let Batch { snapshots, mut changes, offset, upstream_time_us, last_transaction, state, mut operations } = batch;
+        let Batch { snapshots, mut changes, offset, upstream_time_us, last_transaction, state, mut operations, .. } =
+            batch;
         if let Some(snapshots) = snapshots {
             // If another committer writes the tables meanwhile, this batch conflicts.
             let work = snapshots.reduce_changes(self.clients.clone());

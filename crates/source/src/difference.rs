@@ -8,6 +8,7 @@
 //! The difference has the same effect on the stored rows as the snapshot, which clears each table and inserts all its rows. It first
 //! deletes each stored row that the snapshot lacks, and then inserts each row that is not stored.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidemark_catalog::{Item, Table};
@@ -42,7 +43,11 @@ pub struct TableSnapshots {
 impl TableSnapshots {
     /// Returns changes with the same effect. The caller must be the only writer of the tables, and its writes must be published.
     pub async fn reduce_changes(mut self, clients: Arc<Clients>) -> SqlResult<Changes> {
-        for item in &self.tables {
+        let catalog = clients.control.get_metadata().catalog.clone();
+        let tables = catalog.get_sources().list_sources().flat_map(|source| &source.tables);
+        // A table is empty until its first snapshot.
+        let loaded_ids = BTreeSet::from_iter(tables.filter(|table| table.loaded_at.is_some()).map(|table| table.id));
+        for item in self.tables.iter().filter(|item| loaded_ids.contains(&item.id)) {
             let rows = self.changes.take_table(item.id);
             let difference = compare_with_stored_rows(&clients, item, &rows).await.unwrap_or_else(|error| {
                 tracing::warn!(table = %item.name, %error, "cannot compare a snapshot with the stored rows, so it replaces all");

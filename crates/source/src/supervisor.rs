@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
 use tidemark_catalog::{Catalog, Credentials, Source, SourceOp, Upstream};
 use tidemark_client::{ControlClient, PeekClient, ReadCoordinator, WriteAdmission, WriteClient};
-use tidemark_repr::{NodeId, SqlResult, Timestamp};
+use tidemark_repr::{NodeId, SqlResult, SqlState, Timestamp};
 use tidemark_runtime::pool::{self, Priority, Task, TaskControl};
 use tidemark_runtime::process::read_wall_clock;
 use tidemark_runtime::task::JoinSet;
@@ -82,7 +82,11 @@ impl Sources {
             let (timestamp, source) =
                 (snapshot.timestamp, snapshot.catalog.get_sources().require_source(&source.name)?.clone());
             source.check_not_stopped()?;
-            let progress = Progress::read_table(peeks, source.progress_table, timestamp).await?;
+            let progress = match Progress::read_table(peeks, source.progress_table, timestamp).await {
+                // The hold has expired while this frontend was paused or cut off. The statement has no snapshot yet.
+                Err(error) if error.state == SqlState::SNAPSHOT_TOO_OLD => Progress::default(),
+                result => result?,
+            };
             if first_marker.is_reached(&progress, &source) || last_marker.is_reached(&progress, &source) {
                 return Ok(timestamp);
             }

@@ -1,5 +1,5 @@
 //! A connection to an upstream, for simple queries and for replication. `tokio-postgres` lacks the latter, so this uses the codec
-//! and the authentication underneath it.
+//! underneath it.
 
 use std::fmt::Display;
 use std::net::Ipv4Addr;
@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytes::BytesMut;
 use fallible_iterator::FallibleIterator;
 use postgres_protocol::authentication::md5_hash;
-use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::backend::{DataRowBody, ErrorResponseBody, Message};
 use postgres_protocol::message::frontend;
 use tidemark_catalog::{Credentials, PostgresConnection, SslMode};
@@ -19,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, WriteHalf};
 use tokio::time::timeout;
 
 use super::receiver::Receiver;
+use super::scram::{Exchange, MECHANISM};
 use super::tls::build_connector;
 
 /// They override the upstream's defaults, so that every connection prints a value exactly and alike, sees all rows or fails, and may
@@ -173,7 +173,7 @@ impl Client {
 
     async fn authenticate(&mut self, Credentials { connection, password }: &Credentials) -> SqlResult<()> {
         let get_password = || {
-            let password = password.as_ref().map(|secret| secret.expose_value().as_bytes());
+            let password = password.as_ref().map(|secret| secret.expose_value());
             password.ok_or_else(|| {
                 build_connection_error("it requires a password, and the connection has no PASSWORD SECRET")
             })
@@ -184,25 +184,25 @@ impl Client {
                 (Some(Message::ReadyForQuery(_)), None) => return Ok(()),
                 (Some(Message::AuthenticationOk), None) => {}
                 (Some(Message::AuthenticationCleartextPassword), None) => {
-                    let password = get_password()?;
+                    let password = get_password()?.as_bytes();
                     sender.send_message(|buffer| frontend::password_message(password, buffer)).await?;
                 }
                 (Some(Message::AuthenticationMd5Password(body)), None) => {
-                    let hash = md5_hash(connection.user.as_bytes(), get_password()?, body.salt());
+                    let hash = md5_hash(connection.user.as_bytes(), get_password()?.as_bytes(), body.salt());
                     sender.send_message(|buffer| frontend::password_message(hash.as_bytes(), buffer)).await?;
                 }
                 (Some(Message::AuthenticationSasl(_)), None) => {
-                    let scram = exchange.insert(ScramSha256::new(get_password()?, ChannelBinding::unsupported()));
+                    let message = exchange.insert(Exchange::new(get_password()?)).format_first_message();
                     sender
-                        .send_message(|buffer| frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), buffer))
+                        .send_message(|buffer| frontend::sasl_initial_response(MECHANISM, message.as_bytes(), buffer))
                         .await?;
                 }
                 (Some(Message::AuthenticationSaslContinue(body)), Some(scram)) => {
-                    scram.update(body.data()).map_err(build_connection_error)?;
-                    sender.send_message(|buffer| frontend::sasl_response(scram.message(), buffer)).await?;
+                    let message = scram.compute_proof(body.data()).await?;
+                    sender.send_message(|buffer| frontend::sasl_response(message.as_bytes(), buffer)).await?;
                 }
                 (Some(Message::AuthenticationSaslFinal(body)), Some(scram)) => {
-                    scram.finish(body.data()).map_err(build_connection_error)?;
+                    scram.verify_server(body.data())?;
                     exchange = None;
                 }
                 _ => return Err(build_connection_error("it requires an unsupported authentication method")),

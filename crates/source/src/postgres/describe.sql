@@ -38,20 +38,21 @@ WITH RECURSIVE publication AS (
     FROM tree JOIN pg_class ON oid = member LEFT JOIN keys ON indrelid = member
     GROUP BY root
 ), attachments AS (
-    SELECT root, md5(string_agg(member || ':' || version, ',' ORDER BY member, version)) AS version
-    FROM (
-        -- A partition that is detached and attached again has a new row.
-        SELECT root, member, pg_inherits.xmin::text
-        FROM (TABLE tree UNION TABLE ancestry) AS relatives
-        JOIN pg_inherits ON inhrelid = member JOIN pg_class ON oid = member AND relispartition
-        UNION ALL
-        -- The row filter of a temporary parent hides changes. Attaching a table gives all its columns new rows.
-        SELECT root, member, (
+    -- A partition that is detached and attached again has a new row.
+    SELECT root, md5(string_agg(member || ':' || pg_inherits.xmin, ',' ORDER BY member)) AS version
+    FROM (TABLE tree UNION TABLE ancestry) AS relatives
+    JOIN pg_inherits ON inhrelid = member JOIN pg_class ON oid = member AND relispartition
+    GROUP BY root
+), filter_keys AS (
+    -- Attaching a table gives all its columns new rows.
+    SELECT root,
+        array_agg(member::int8 ORDER BY member) FILTER (WHERE pubviaroot OR member = root) AS relation_oids,
+        array_agg(member::int8 ORDER BY member) FILTER (WHERE pubviaroot AND NOT relispartition) AS attachable_oids,
+        string_agg((
             SELECT min(xmin::text::int8) FROM pg_attribute WHERE attrelid = member AND attnum > 0 AND NOT attisdropped
-        )::text
-        FROM ancestry JOIN pg_class ON oid = member AND NOT relispartition, publication
-        WHERE pubviaroot AND NOT puballtables
-    ) AS versions (root, member, version)
+        )::text, ',' ORDER BY member) FILTER (WHERE pubviaroot AND NOT relispartition) AS column_version
+    FROM ancestry JOIN pg_class ON oid = member, publication
+    WHERE NOT puballtables
     GROUP BY root
 ), memberships AS (
     SELECT root, array_agg(entry ORDER BY entry) AS entries
@@ -106,6 +107,7 @@ WITH RECURSIVE publication AS (
     GROUP BY root
 )
 SELECT json_build_object(
+    'oid', publication.oid::int8,
     'publishes_all_changes', pubinsert AND pubupdate AND pubdelete AND pubtruncate,
     'tables', ARRAY(
         SELECT json_build_object(
@@ -116,18 +118,22 @@ SELECT json_build_object(
             'row_filter', rowfilter,
             'memberships', publication.xmin::text::int8 || entries,
             'attachment_version', attachments.version,
-            'identity_version', storage.identity_version,
-            -- Another published object can suspend or supply the row filter. Only statistics show that it was published briefly.
-            'filter_version', nullif(concat(
-                CASE WHEN rowfilter IS NOT NULL THEN nullif(pg_stat_get_tuples_deleted('pg_publication_namespace'::regclass), 0) END, ':',
-                CASE WHEN relispartition AND pubviaroot THEN nullif(pg_stat_get_tuples_deleted('pg_publication_rel'::regclass), 0) END, ':',
-                (
-                    SELECT pg_depend.xmin FROM pg_depend
-                    WHERE classid = 'pg_class'::regclass AND objid = published.oid AND refclassid = 'pg_namespace'::regclass
-                        AND rowfilter IS NOT NULL AND EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = publication.oid)
-                    LIMIT 1
-                )
-            ), '::'),
+            'identity_version', (
+                SELECT storage.identity_version FROM pg_publication_rel
+                WHERE prpubid = publication.oid AND prrelid = published.oid AND prattrs IS NOT NULL
+            ),
+            'filter_version', (
+                SELECT pg_depend.xmin::text FROM pg_depend
+                WHERE classid = 'pg_class'::regclass AND objid = published.oid AND refclassid = 'pg_namespace'::regclass
+                    AND rowfilter IS NOT NULL
+                LIMIT 1
+            ),
+            'filter_traces', json_build_object(
+                'namespace_oid', CASE WHEN rowfilter IS NOT NULL THEN relnamespace::int8 END,
+                'relation_oids', coalesce(CASE WHEN relispartition THEN relation_oids END, '{}'),
+                'attachable_oids', coalesce(attachable_oids, '{}'),
+                'column_version', column_version
+            ),
             'unlogged_member', unlogged_member,
             'encoding', current_setting('server_encoding'),
             'files', coalesce(files, '{}'),
@@ -167,6 +173,7 @@ SELECT json_build_object(
         JOIN storage ON storage.root = published.oid
         LEFT JOIN memberships ON memberships.root = published.oid
         LEFT JOIN attachments ON attachments.root = published.oid
+        LEFT JOIN filter_keys ON filter_keys.root = published.oid
         LEFT JOIN keys ON indrelid = published.oid
     )
 )

@@ -1,6 +1,7 @@
 //! The messages of a logical replication stream, with version 1 of `pgoutput`. That version sends only committed transactions, whole
 //! and in commit order.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use bytes::{Buf, BufMut};
@@ -92,6 +93,15 @@ pub struct Relation {
 impl Relation {
     pub fn has_full_identity(&self) -> bool {
         self.identity_kind == b'f'
+    }
+
+    /// Returns whether its partition `leaf` has another replica identity. A column list can select other columns of `leaf`, whose
+    /// flags then prove nothing.
+    pub fn differs_in_identity(&self, leaf: &Self) -> bool {
+        let [own_flags, leaf_flags] = [self, leaf].map(|relation| {
+            BTreeMap::from_iter(relation.columns.iter().map(|column| (&column.name, column.is_identity)))
+        });
+        self.identity_kind != leaf.identity_kind || (own_flags.keys().eq(leaf_flags.keys()) && own_flags != leaf_flags)
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod certificates;
 mod client;
+mod filter_traces;
 mod key_exchange;
 mod markers;
 mod messages;
@@ -13,6 +14,7 @@ mod receiver;
 mod replay;
 mod rows;
 mod schema;
+mod scram;
 mod signatures;
 mod slots;
 mod snapshot;
@@ -29,7 +31,7 @@ use std::sync::atomic::AtomicBool;
 pub use markers::MarkerWriter;
 use postgres_protocol::escape::escape_identifier;
 use tidemark_catalog::Credentials;
-use tidemark_repr::{CollectionId, SqlResult, SqlState};
+use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
 
 use self::client::Client;
 use self::messages::{Lsn, Transaction};
@@ -46,6 +48,8 @@ use crate::supervisor::Epoch;
 
 /// The prefix of the logical messages that `real_time_recency` writes.
 const MARKER_PREFIX: &str = "tidemark";
+/// The source reports an error after this many consecutive snapshots of the same tables were discarded.
+const MAX_DISCARD_COUNT: usize = 4;
 
 /// Checks that the upstream can replicate, and lists the tables of `publication`.
 pub async fn list_tables(credentials: &Credentials, publication: &str) -> SourceResult<OfferedTables> {
@@ -77,6 +81,16 @@ struct PendingSnapshot<'a> {
     rows: TableSnapshots,
     position: Lsn,
     ids: BTreeSet<CollectionId>,
+    /// Whether the previous snapshot was discarded. This one is then queued even if its tables already need the next.
+    is_retry: bool,
+}
+
+/// The tables that need a snapshot before the stream can continue.
+#[derive(Default)]
+struct SnapshotRequest {
+    ids: BTreeSet<CollectionId>,
+    /// Whether they include those of a snapshot that was never queued.
+    is_retry: bool,
 }
 
 struct Connector<'a> {
@@ -104,25 +118,38 @@ pub async fn produce_batches(
     }
     let checkpoint = Checkpoint { tables, offset, upstream_time_us: epoch.progress.upstream_time_us, last_transaction };
     let mut connector = Connector { epoch, credentials, publication, checkpoint };
-    let mut stale_tables = epoch.source.needs_snapshot().then(BTreeSet::new);
+    let (mut request, mut discard_count) = (epoch.source.needs_snapshot().then(SnapshotRequest::default), 0);
     loop {
-        let snapshot = match stale_tables {
-            Some(ids) => Some(Box::pin(connector.take_snapshot(ids)).await?),
+        let snapshot = match request {
+            Some(request) => Some(Box::pin(connector.take_snapshot(request)).await?),
             None => None,
         };
-        stale_tables = Some(Box::pin(connector.follow_stream(snapshot)).await?);
+        let table_count = snapshot.as_ref().map_or(0, |snapshot| snapshot.ids.len());
+        let next = Box::pin(connector.follow_stream(snapshot)).await?;
+        discard_count = if next.is_retry && next.ids.len() == table_count { discard_count + 1 } else { 0 };
+        if discard_count == MAX_DISCARD_COUNT {
+            let message = format!(
+                "upstream DDL has invalidated {MAX_DISCARD_COUNT} consecutive snapshots of {table_count} tables"
+            );
+            let hint = "Pause the changes of the enum and composite types that those tables use.";
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint(hint).into());
+        }
+        request = Some(next);
     }
 }
 
 impl<'a> Connector<'a> {
-    /// Reads the tables `ids` and all others that are stale. Without a stored slot, the new one becomes that of the source.
-    async fn take_snapshot(&mut self, mut ids: BTreeSet<CollectionId>) -> SourceResult<PendingSnapshot<'a>> {
+    /// Reads the requested tables and all others that are stale. Without a stored slot, the new one becomes that of the source.
+    async fn take_snapshot(&mut self, request: SnapshotRequest) -> SourceResult<PendingSnapshot<'a>> {
+        let SnapshotRequest { mut ids, is_retry } = request;
         let (Epoch { source, progress, .. }, Checkpoint { tables, offset, last_transaction, .. }) =
             (self.epoch, &mut self.checkpoint);
         let mut exporter = Client::connect_for_replication(self.credentials).await?;
         let (slot, has_slot) = (format_slot_name(source.token, progress.epoch), !tables.state.slot.is_empty());
+        let earlier = Publication::fetch_description(&mut exporter, self.publication).await?;
+        let earlier = earlier.add_invisible_rows(&mut exporter).await?;
         // A source that cannot start must not leave a slot behind, which would keep the upstream's log.
-        tables.list_stale_tables(&Publication::fetch_description(&mut exporter, self.publication).await?)?;
+        tables.list_stale_tables(&earlier)?;
         let (identity, _) = SystemIdentity::fetch_identity(&mut exporter).await?;
         let slot = if has_slot { format!("{slot}_{:08x}", rand::random::<u32>()) } else { slot };
         let mut snapshot = Snapshot::create_slot(self.credentials, exporter, &slot, has_slot).await?;
@@ -132,7 +159,9 @@ impl<'a> Connector<'a> {
             tables.mark_changed();
         }
         let (mut tables, position) = (tables.clone(), snapshot.position);
-        let publication = Publication::fetch_description(&mut snapshot.client, self.publication).await?;
+        let mut publication = Publication::fetch_description(&mut snapshot.client, self.publication).await?;
+        // The creation of the slot has waited for the transactions of these rows. Those of later rows can follow the snapshot.
+        publication.copy_invisible_rows(&earlier);
         ids.extend(tables.list_stale_tables(&publication)?);
         let definitions = tables.adopt_definitions(&publication, |id| ids.contains(&id))?;
         tracing::info!(source = source.name, table_count = ids.len(), %position, "reading a snapshot of the upstream");
@@ -143,11 +172,11 @@ impl<'a> Connector<'a> {
             tables.set_watched_relations(item, relations);
         }
         let rows = TableSnapshots { tables: definitions.into_iter().map(|(item, _)| item).collect(), changes };
-        Ok(PendingSnapshot { tables, rows, position, ids })
+        Ok(PendingSnapshot { tables, rows, position, ids, is_retry })
     }
 
     /// Queues batches from the checkpoint on, until the returned tables need a snapshot.
-    async fn follow_stream(&mut self, snapshot: Option<PendingSnapshot<'a>>) -> SourceResult<BTreeSet<CollectionId>> {
+    async fn follow_stream(&mut self, snapshot: Option<PendingSnapshot<'a>>) -> SourceResult<SnapshotRequest> {
         let Checkpoint { tables: Tables { state, .. }, offset, last_transaction, .. } = &self.checkpoint;
         let mut replication = Client::connect_for_replication(self.credentials).await?;
         state.identity.check_history(&mut replication, *offset).await?;
@@ -175,7 +204,10 @@ impl<'a> Connector<'a> {
             && was_running_at(self.credentials, self.checkpoint.upstream_time_us).await?
         {
             self.checkpoint.last_transaction = None;
-            return Ok(self.epoch.source.tables.iter().map(|table| table.id).collect());
+            return Ok(SnapshotRequest {
+                ids: self.epoch.source.tables.iter().map(|table| table.id).collect(),
+                is_retry: false,
+            });
         }
         result.map_err(|error| match error {
             // The publication did not exist at this position, so every attempt would fail here.

@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use postgres_protocol::escape::escape_literal;
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::{CatalogOp, Item, QualifiedName};
-use tidemark_repr::{Arena, Column, Datum, Row, ScalarType, TimeZone, parse_text};
+use tidemark_repr::{Arena, Column, Datum, Row, ScalarType, SqlResult, TimeZone, parse_text};
 
 use super::client::{Client, build_connection_error};
+use super::filter_traces::{FilterTraces, fetch_invisible_rows};
 use crate::definition::{TableLayout, truncate_name};
 use crate::error::{SourceError, SourceResult};
 
@@ -24,6 +25,7 @@ pub type UpstreamType = (u32, i32);
 /// The result of `describe.sql`.
 #[derive(Deserialize)]
 pub struct Publication {
+    oid: u32,
     publishes_all_changes: bool,
     pub tables: Vec<TableDescription>,
 }
@@ -40,16 +42,18 @@ pub struct TableDescription {
     pub row_filter: Option<String>,
     /// Identifies the versions of the catalog rows through which the table is published.
     memberships: Vec<u32>,
-    /// Identifies the versions of the catalog rows that attach its partitions, and that attach it to its ancestors. It also
-    /// changes if the table or an ancestor has been a partition of another table, whose row filter may have applied.
+    /// Identifies the versions of the catalog rows that attach its partitions, and that attach it to its ancestors.
     #[serde(default)]
     attachment_version: Option<String>,
-    /// Identifies the versions of the indexes that its partitions use as their replica identity.
+    /// Identifies the versions of the indexes that its partitions use as their replica identity, if it has a column list. Without
+    /// one, the `Relation` messages show another identity.
     #[serde(default)]
     identity_version: Option<String>,
-    /// Changes if another row filter may have applied, through a published schema or parent. Its statistics arrive late.
+    /// Changes if a table with a row filter moves to another schema, whose publication would suspend the filter.
     #[serde(default)]
     filter_version: Option<String>,
+    #[serde(default)]
+    pub filter_traces: FilterTraces,
     /// The name of the table itself or of a partition, if that is unlogged or foreign.
     #[serde(default)]
     unlogged_member: Option<String>,
@@ -161,6 +165,22 @@ impl Publication {
         Ok(publication)
     }
 
+    /// Completes the description with the invisible catalog rows. `client` must not be in a transaction.
+    pub async fn add_invisible_rows(mut self, client: &mut Client) -> SqlResult<Self> {
+        let traces = self.tables.iter_mut().map(|table| &mut table.filter_traces).collect();
+        fetch_invisible_rows(client, self.oid, traces).await?;
+        Ok(self)
+    }
+
+    /// Completes the description with the invisible catalog rows of `earlier`.
+    pub fn copy_invisible_rows(&mut self, earlier: &Self) {
+        let rows =
+            BTreeMap::from_iter(earlier.tables.iter().map(|table| (table.oid, table.filter_traces.invisible_rows)));
+        for table in &mut self.tables {
+            table.filter_traces.invisible_rows = rows.get(&table.oid).copied().unwrap_or_default();
+        }
+    }
+
     pub fn require_table(&self, name: &QualifiedName) -> SourceResult<&TableDescription> {
         self.tables.iter().find(|table| table.name == *name).ok_or_else(|| {
             let remedy = "Publish it again, or drop its table here. Then run ALTER SOURCE ... RESUME.";
@@ -252,9 +272,17 @@ impl TableDescription {
                 later.key_index,
             )
             && (&self.identity_version, &self.filter_version) == (&later.identity_version, &later.filter_version)
+            && self.filter_traces.is_continued_by(&later.filter_traces)
             && (self.files == later.files || is_only_truncated)
             && self.columns.iter().zip(kept_columns).all(is_same_column)
             && (added_columns.is_empty() || are_added_values_known)
+    }
+
+    /// Returns whether the values of a snapshot have had one text until `later`, except for the names of objects. The upstream prints
+    /// them with its current catalog, whatever the snapshot.
+    pub fn has_type_versions_of(&self, later: &Self) -> bool {
+        let columns = self.columns.iter().zip(&later.columns);
+        columns.filter(|(old, _)| old.object_name_type.is_none()).all(|(old, new)| old.type_version == new.type_version)
     }
 
     /// Returns the DDL that gives `item` the columns of this table, or fails if that would break its readers.

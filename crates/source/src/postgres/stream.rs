@@ -26,7 +26,7 @@ use super::rows::RowConverter;
 use super::schema::Publication;
 use super::tables::Tables;
 use super::visibility::{Visibility, fetch_later_position};
-use super::{MARKER_PREFIX, PendingSnapshot};
+use super::{MARKER_PREFIX, PendingSnapshot, SnapshotRequest};
 use crate::batch::{Batch, BatchQueue};
 use crate::changes::Changes;
 use crate::difference::TableSnapshots;
@@ -76,6 +76,8 @@ pub struct StreamReader<'a, 'b> {
     snapshot_rows: Option<TableSnapshots>,
     /// The position and the tables of `snapshot_rows`. Nothing is queued until the other tables have reached it.
     snapshot: Option<(Lsn, BTreeSet<CollectionId>)>,
+    /// See [`PendingSnapshot::is_retry`].
+    is_snapshot_retry: bool,
     relations: BTreeMap<u32, Relation>,
     /// `None` for a table whose changes are ignored.
     converters: BTreeMap<u32, Option<RowConverter>>,
@@ -89,6 +91,8 @@ pub struct StreamReader<'a, 'b> {
     next_schema_check_at: Instant,
     /// What the last check of the upstream's catalog has seen at least.
     checked: Option<Visibility>,
+    /// A position that the stream had reached before that check.
+    checked_offset: Lsn,
     /// The later transactions with a `Relation` message.
     unchecked_ids: Vec<u32>,
     object_names: ObjectNames,
@@ -105,8 +109,9 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         snapshot: Option<PendingSnapshot<'a>>,
         replay: Replay<'b>,
     ) -> Self {
+        let is_snapshot_retry = snapshot.as_ref().is_some_and(|snapshot| snapshot.is_retry);
         let (tables, snapshot_rows, snapshot) = match snapshot {
-            Some(PendingSnapshot { tables, rows, position, ids }) => (tables, Some(rows), Some((position, ids))),
+            Some(PendingSnapshot { tables, rows, position, ids, .. }) => (tables, Some(rows), Some((position, ids))),
             None => (checkpoint.tables.clone(), None, None),
         };
         Self {
@@ -119,6 +124,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             changes: Changes::default(),
             snapshot_rows,
             snapshot,
+            is_snapshot_retry,
             relations: BTreeMap::new(),
             converters: BTreeMap::new(),
             described_oid: None,
@@ -127,6 +133,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             next_heartbeat_at: Instant::now(),
             next_schema_check_at: Instant::now(),
             checked: None,
+            checked_offset: Lsn::default(),
             unchecked_ids: Vec::new(),
             object_names: ObjectNames::default(),
             adopted_position: Lsn::default(),
@@ -134,7 +141,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
     }
 
     /// Queues batches until some tables need a snapshot, and returns those. It discards what follows the checkpoint.
-    pub async fn read_stream(mut self, receiver: &mut Receiver) -> SourceResult<BTreeSet<CollectionId>> {
+    pub async fn read_stream(mut self, receiver: &mut Receiver) -> SourceResult<SnapshotRequest> {
         loop {
             // A shared reference would not be `Send`.
             let reader = &mut self;
@@ -143,7 +150,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             let step = self.handle_message(parse_message(&bytes)?, receiver.has_buffered_message()).await?;
             if let ControlFlow::Break(mut stale_tables) = step {
                 stale_tables.extend(self.snapshot_rows.iter().flat_map(|rows| &rows.tables).map(|item| item.id));
-                return Ok(stale_tables);
+                return Ok(SnapshotRequest { ids: stale_tables, is_retry: self.snapshot_rows.is_some() });
             }
         }
     }
@@ -237,8 +244,8 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             return ControlFlow::Continue(());
         };
         let mut stale_tables = self.tables.list_tables_contradicted_by(root, leaf);
-        let get_identity_kind = |oid| self.relations.get(&oid).map(|relation| relation.identity_kind);
-        if get_identity_kind(root) != get_identity_kind(leaf) {
+        let relations = self.relations.get(&root).zip(self.relations.get(&leaf));
+        if relations.is_none_or(|(root, leaf)| root.differs_in_identity(leaf)) {
             stale_tables.extend(self.tables.find_table(root).map(|(item, _)| item.id));
         }
         stale_tables.retain(|id| !self.is_in_snapshot(*id));
@@ -277,7 +284,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             return Ok(ControlFlow::Continue(()));
         }
         if build_converter(self).is_none()
-            && let step @ ControlFlow::Break(_) = self.check_schema().await?
+            && let step @ ControlFlow::Break(_) = self.check_schema(self.snapshot.is_some()).await?
         {
             return Ok(step);
         }
@@ -286,19 +293,29 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         Ok(ControlFlow::Continue(()))
     }
 
-    async fn check_schema(&mut self) -> SourceResult<Step> {
+    /// `is_within_snapshot` means that the stream has not passed the position of the pending snapshot.
+    async fn check_schema(&mut self, is_within_snapshot: bool) -> SourceResult<Step> {
         let started_at = Instant::now();
         let visibility =
             Visibility::wait_for_transactions(self.client, &std::mem::take(&mut self.unchecked_ids)).await?;
         let publication = Publication::fetch_description(self.client, self.publication).await?;
-        let stale_tables = self.tables.list_stale_tables(&publication)?;
+        let publication = publication.add_invisible_rows(self.client).await?;
+        // A snapshot is right at its own position, and steady DDL would discard each one. The next check requests its successor.
+        let is_deferred = |id: &CollectionId| {
+            is_within_snapshot
+                && self.is_snapshot_retry
+                && self.snapshot_rows.iter().flat_map(|rows| &rows.tables).any(|item| item.id == *id)
+                && self.tables.has_type_versions_of(*id, &publication)
+        };
+        let (deferred_tables, stale_tables): (BTreeSet<_>, BTreeSet<_>) =
+            self.tables.list_stale_tables(&publication)?.into_iter().partition(is_deferred);
         if !stale_tables.is_empty() {
             return Ok(ControlFlow::Break(stale_tables));
         }
         if let Some(table) = self.object_names.find_stale_table(self.client).await? {
             return Ok(ControlFlow::Break([table].into()));
         }
-        let mut has_skipped_table = false;
+        let mut has_skipped_table = !deferred_tables.is_empty();
         for (table, relations) in self.tables.list_watched_relations() {
             // A snapshot is right at its own position, and would never be queued if each one named another short-lived relation.
             if self.snapshot_rows.iter().flat_map(|rows| &rows.tables).any(|item| item.id == table) {
@@ -308,14 +325,16 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             }
         }
         let operation_count = self.tables.count_pending_operations();
-        self.tables.adopt_definitions(&publication, |_| true)?;
+        self.tables.adopt_definitions(&publication, |id| !deferred_tables.contains(&id))?;
         if self.tables.count_pending_operations() > operation_count {
             self.adopted_position = fetch_later_position(self.client).await?;
         }
+        let delays_commits = visibility.may_be_standby && self.tables.must_check_before_confirmation();
         self.checked = Some(visibility);
         let pause =
             (started_at.elapsed() * SCHEMA_CHECK_PAUSE_FACTOR).clamp(BACKGROUND_INTERVAL, 10 * BACKGROUND_INTERVAL);
-        self.next_schema_check_at = Instant::now() + if has_skipped_table { Duration::ZERO } else { pause };
+        self.next_schema_check_at =
+            Instant::now() + if has_skipped_table || delays_commits { Duration::ZERO } else { pause };
         Ok(ControlFlow::Continue(()))
     }
 
@@ -323,18 +342,18 @@ impl<'a, 'b> StreamReader<'a, 'b> {
     async fn reach_position(&mut self, position: Lsn, upstream_time_us: i64, is_due: bool) -> SourceResult<Step> {
         let position =
             self.snapshot.as_ref().map_or(position, |(snapshot_position, _)| position.min(*snapshot_position));
-        if !(self.end_snapshot_if_reached(position) || is_due)
-            || self.snapshot.is_some()
-            || position < self.adopted_position
-        {
+        let has_reached_snapshot = self.end_snapshot_if_reached(position);
+        if !(has_reached_snapshot || is_due) || self.snapshot.is_some() || position < self.adopted_position {
             return Ok(ControlFlow::Continue(()));
         }
-        if (Instant::now() >= self.next_schema_check_at
+        if Instant::now() >= self.next_schema_check_at
             || !self.unchecked_ids.is_empty()
-            || self.object_names.has_unchecked_values())
-            && let step @ ControlFlow::Break(_) = Box::pin(self.check_schema()).await?
+            || self.object_names.has_unchecked_values()
         {
-            return Ok(step);
+            if let step @ ControlFlow::Break(_) = Box::pin(self.check_schema(has_reached_snapshot)).await? {
+                return Ok(step);
+            }
+            self.checked_offset = position;
         }
         if position < self.adopted_position {
             return Ok(ControlFlow::Continue(()));
@@ -344,6 +363,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         let mut batch =
             Batch { changes, offset: position.to_string(), upstream_time_us, last_transaction, ..Batch::default() };
         batch.snapshots = self.snapshot_rows.take();
+        batch.retained_offset = self.tables.must_check_before_confirmation().then(|| self.checked_offset.to_string());
         self.tables.complete_batch(&mut batch);
         if batch.state.is_some() {
             self.checkpoint.tables = self.tables.clone();

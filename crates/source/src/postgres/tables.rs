@@ -93,6 +93,19 @@ impl<'a> Tables<'a> {
         Ok(stale_tables)
     }
 
+    /// Returns whether the snapshot of the table `id` has one text for each value, although `publication` has changed since.
+    pub fn has_type_versions_of(&self, id: CollectionId, publication: &Publication) -> bool {
+        let stored = self.catalog.get_item(id).and_then(|item| self.state.tables.get(&item.get_ordinal()));
+        stored.is_some_and(|stored| {
+            publication.require_table(&stored.name).is_ok_and(|current| stored.has_type_versions_of(current))
+        })
+    }
+
+    /// Returns whether the upstream must keep its deleted catalog rows until a check has counted them.
+    pub fn must_check_before_confirmation(&self) -> bool {
+        self.state.tables.values().any(|table| table.filter_traces.must_precede_confirmation())
+    }
+
     /// Gives the tables for which `is_selected` holds their definitions in `publication`, and returns them. The caller must take the
     /// snapshots of all that are stale.
     pub fn adopt_definitions(

@@ -14,6 +14,8 @@ use super::messages::Lsn;
 pub struct Visibility {
     /// The end of the upstream's log.
     pub position: Lsn,
+    /// Whether the upstream's commits may wait for the confirmations of this source.
+    pub may_be_standby: bool,
     first_unfinished_id: u32,
     running_ids: Vec<u32>,
 }
@@ -32,6 +34,7 @@ impl Visibility {
         };
         Ok(Self {
             position: Lsn::parse_text(position)?,
+            may_be_standby: false,
             first_unfinished_id: *first_unfinished_id,
             running_ids: running_ids.to_vec(),
         })
@@ -47,8 +50,9 @@ impl Visibility {
         let started_at = Instant::now();
         loop {
             let [position, snapshot, may_be_standby] = client.query_row(sql).await?;
-            let visibility = Self::parse_text(&position, &snapshot)?;
-            let Some(id) = ids.iter().find(|id| may_be_standby != "t" && !visibility.includes_transaction(**id)) else {
+            let visibility = Self { may_be_standby: may_be_standby == "t", ..Self::parse_text(&position, &snapshot)? };
+            let Some(id) = ids.iter().find(|id| !visibility.may_be_standby && !visibility.includes_transaction(**id))
+            else {
                 return Ok(visibility);
             };
             if started_at.elapsed() >= LONG_CALL_TIMEOUT {

@@ -22,6 +22,21 @@ pub fn is_widening(narrow: ScalarType, wide: ScalarType) -> bool {
     }
 }
 
+/// Returns whether a column of the type `wide` can follow one of `narrow` whose rows are written again, by the snapshot of a source or
+/// by the hydration of a view. The rows of earlier times must keep their encoding, but not their text.
+pub fn is_wider_type(narrow: ScalarType, wide: ScalarType) -> bool {
+    use ScalarType::{Array, Char, Interval, QualifiedInterval, Text, Varchar};
+    match (narrow, wide) {
+        (Char(_), Char(None) | Varchar(None) | Text) | (QualifiedInterval(_), Interval) => true,
+        (Char(Some(length)), Char(Some(new_length)) | Varchar(Some(new_length))) => length <= new_length,
+        (Array(_), Array(_)) => narrow
+            .get_element_type()
+            .zip(wide.get_element_type())
+            .is_some_and(|(narrow, wide)| is_wider_type(narrow, wide)),
+        _ => is_widening(narrow, wide),
+    }
+}
+
 /// Like [`is_widening`], also for the arrays that a view builds from a widened column.
 pub(super) fn is_view_widening(narrow: ScalarType, wide: ScalarType) -> bool {
     match (narrow, wide, narrow.get_element_type(), wide.get_element_type()) {
@@ -61,7 +76,7 @@ pub(super) fn derive_columns(
     for (index, column) in columns.iter_mut().enumerate() {
         let (stored, old_type, new_type) =
             (column.scalar_type, old.columns[index].scalar_type, new.columns[index].scalar_type);
-        if !item.is_collection() || is_view_widening(stored, new_type) {
+        if !item.is_collection() || is_wider_type(stored, new_type) {
             // The types also differ if the result type of a function was corrected after the creation of the view.
             column.scalar_type = if old_type == new_type { stored } else { new_type };
         } else if (old_type != new_type || keeps_integer_type(before, stored, old_type, &old.plan, index))

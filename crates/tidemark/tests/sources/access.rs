@@ -126,3 +126,23 @@ async fn the_statements_of_the_tutorial_give_a_live_query() {
     upstream.query_rows("UPDATE shipments SET status = 'delivered'").await;
     wait_until_rows(&client, "TABLE shipments_by_status", &["delivered|1"]).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_verifier_may_have_more_than_100000_iterations() {
+    // PostgreSQL 15 cannot derive it.
+    let role = "CREATE USER replicator SUPERUSER PASSWORD 'SCRAM-SHA-256$100001:MDEyMzQ1Njc4OWFiY2RlZg==$qbriDqgb/nvbhY6QzRtOw1saniMnvdXIUvzU+Rv+RtE=:GKdA86gwv0q5fNkq9SOmMcY+T6kOILyP5qgORa5eYQA='";
+    let fixture =
+        Fixture::connect_systems(TestCluster::start_small(), Upstream::start(""), &[DOCKS, role, PUBLISH_ALL]).await;
+    fixture.upstream.write_file("pg_hba.conf", "host all postgres all trust\nhost all replicator all scram-sha-256\n");
+    fixture.upstream.run_control(&["restart"]);
+    let options = format!(
+        "HOST '127.0.0.1', PORT {}, USER 'replicator', DATABASE 'postgres', SSL MODE 'disable'",
+        fixture.upstream.port
+    );
+    query_rows(&fixture.client, &format!("CREATE SECRET password AS '{PASSWORD}'")).await;
+    query_rows(&fixture.client, &format!("ALTER CONNECTION tms TO POSTGRES ({options}, PASSWORD SECRET password)"))
+        .await;
+    query_rows(&fixture.client, CREATE_SOURCE).await;
+    fixture.check_change("", "TABLE docks").await;
+}

@@ -143,3 +143,51 @@ async fn a_restored_table_is_not_readable_before_its_first_snapshot() {
     let (read, restored_client) = (format!("SELECT count(*) FROM docks AS OF {timestamp}"), restored.connect(0).await);
     assert_eq!(query_error(&restored_client, &read).await, query_error(&client, &read).await);
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn literals_and_parameters_have_the_types_of_an_earlier_widening() {
+    let table = "CREATE TABLE rates (id int PRIMARY KEY, code int, size int, rate real)";
+    let fixture = Fixture::start(&[table, PUBLISH_ALL]).await;
+    query_rows(&fixture.client, "CREATE VIEW sizes AS SELECT size FROM rates").await;
+    // After each read, the next periodic check is a second away.
+    fixture.check_change("INSERT INTO rates VALUES (1, 7)", "TABLE rates").await;
+    fixture.check_change("ALTER TABLE rates ALTER code TYPE bigint", "SELECT id FROM rates WHERE code = '7'").await;
+    fixture.upstream.query_rows("ALTER TABLE rates ALTER size TYPE bigint USING 5000000000").await;
+    assert_eq!(query_rows(&fixture.client, "SELECT count(*) FROM sizes WHERE size = '5000000000'").await, ["1"]);
+    fixture.upstream.query_rows("ALTER TABLE rates ALTER rate TYPE double precision USING 0.7").await;
+    let row = fixture.client.query_one("SELECT count(*) FROM rates WHERE rate = $1", &[&0.7_f64]).await.unwrap();
+    assert_eq!(row.get::<_, i64>(0), 1);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn the_wait_for_an_upstream_outlasts_the_holds_of_its_frontend() {
+    let flags = [
+        "--coordinators=1",
+        "--frontends=2",
+        "--ingest-workers=1",
+        "--clusters=1",
+        "--set=coordinator.default-history=1s",
+    ];
+    let fixture =
+        Fixture::connect_systems(TestCluster::start(&flags), Upstream::start(""), &[DOCKS, PUBLISH_ALL]).await;
+    fixture.create_source().await;
+    let (frontend, ingest) = (fixture.cluster.get_node("frontend-0"), fixture.cluster.get_node("ingest-0"));
+    let (observer, upstream) = (fixture.cluster.connect(1).await, fixture.upstream.connect().await);
+    ingest.send_signal(libc::SIGSTOP);
+    let expire_holds = async {
+        let count_markers =
+            "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle' AND query LIKE '%pg_logical_emit_message%'";
+        wait_until_rows(&upstream, count_markers, &["1"]).await;
+        // The delay only makes it likely that the read of the progress table has started.
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        frontend.send_signal(libc::SIGSTOP);
+        ingest.send_signal(libc::SIGKILL);
+        let timestamp = query_integer(&observer, "SELECT mz_now()").await;
+        let is_compacted = format!("SELECT since > {timestamp} FROM tidemark.frontiers WHERE name = 'tms_progress'");
+        wait_until_rows(&observer, &is_compacted, &["t"]).await;
+        frontend.send_signal(libc::SIGCONT);
+    };
+    assert_eq!(tokio::join!(query_rows(&fixture.client, "SELECT count(*) FROM docks"), expire_holds).0, ["2"]);
+}

@@ -335,22 +335,96 @@ async fn writes_arrive_while_a_partition_briefly_has_another_replica_identity() 
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
-async fn rows_are_repaired_after_another_published_object_has_briefly_changed_their_filter() {
+async fn no_row_is_wrong_after_another_published_object_has_briefly_changed_its_filter() {
     let setup = "CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE scans (id int PRIMARY KEY) PARTITION BY RANGE (id);
-        CREATE TABLE old_scans PARTITION OF scans DEFAULT; CREATE SCHEMA archive;
+        CREATE TABLE old_scans PARTITION OF scans DEFAULT; CREATE SCHEMA archive; CREATE SCHEMA staging;
         CREATE PUBLICATION feed FOR TABLE orders WHERE (id >= 100), old_scans, TABLES IN SCHEMA archive WITH (publish_via_partition_root)";
-    let fixture = Fixture::start(&[setup]).await;
-    let session = fixture.upstream.connect().await;
+    let scripts = [setup, "CREATE ROLE reader LOGIN REPLICATION IN ROLE pg_read_all_data"];
+    let fixture =
+        Fixture::connect_systems(TestCluster::start_small(), Upstream::start("track_counts = off"), &scripts).await;
+    let options = format!("HOST '127.0.0.1', PORT {}, USER 'reader', DATABASE 'postgres'", fixture.upstream.port);
+    query_rows(&fixture.client, &format!("ALTER CONNECTION tms TO POSTGRES ({options}, SSL MODE 'disable')")).await;
+    fixture.create_source().await;
+    let publish_briefly = |object: &str, filter: &str, sql: &str| {
+        format!("ALTER PUBLICATION feed ADD {object} {filter}; {sql}; ALTER PUBLICATION feed DROP {object}")
+    };
+    let insert_in_schema = |schema| {
+        format!(
+            "ALTER TABLE orders SET SCHEMA {schema}; INSERT INTO {schema}.orders SELECT count(*) FROM {schema}.orders;
+            ALTER TABLE {schema}.orders SET SCHEMA public"
+        )
+    };
+    let hidden_insert =
+        publish_briefly("TABLE ONLY scans", "WHERE (id >= 100)", "INSERT INTO scans SELECT count(*) FROM scans");
     for change in [
-        "ALTER PUBLICATION feed ADD TABLE scans WHERE (id >= 100); INSERT INTO scans VALUES (1); ALTER PUBLICATION feed DROP TABLE ONLY scans",
-        "ALTER TABLE orders SET SCHEMA archive; INSERT INTO archive.orders VALUES (2); ALTER TABLE archive.orders SET SCHEMA public",
-        "ALTER PUBLICATION feed ADD TABLES IN SCHEMA public; INSERT INTO orders VALUES (3); ALTER PUBLICATION feed DROP TABLES IN SCHEMA public",
+        &hidden_insert,
+        &hidden_insert,
+        &insert_in_schema("archive"),
+        &publish_briefly("TABLES IN SCHEMA staging", "", &insert_in_schema("staging")),
+        &publish_briefly("TABLES IN SCHEMA public", "", "INSERT INTO orders VALUES (50)"),
     ] {
-        query_rows(&session, &format!("{change}; SELECT pg_stat_force_next_flush()")).await;
-        assert_eq!(
-            query_rows(&fixture.client, "TABLE orders UNION ALL TABLE old_scans").await,
-            ["1"],
-            "after {change}"
-        );
+        fixture.check_change(change, "TABLE old_scans").await;
+        assert_eq!(query_rows(&fixture.client, "TABLE orders").await, [""; 0], "after {change}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn the_slot_keeps_the_trace_of_a_brief_row_filter_until_a_check() {
+    let fixture = Fixture::start(&[SCANS, DOCKS, "CREATE PUBLICATION feed FOR TABLE scans, docks"]).await;
+    let upstream = fixture.upstream.connect().await;
+    let hidden_update = "ALTER PUBLICATION feed ADD TABLE low WHERE (id > 5); UPDATE low SET weight = weight + 1;
+        ALTER PUBLICATION feed DROP TABLE low";
+    for _ in 0..2 {
+        // After this read, the next periodic check is a second away. The slot could release the deleted row before that.
+        fixture.check_change("", "TABLE low").await;
+        query_rows(&upstream, hidden_update).await;
+        for _ in 0..2 {
+            query_rows(&upstream, "CHECKPOINT; UPDATE docks SET load = load + 1").await;
+            tokio::time::sleep(std::time::Duration::from_millis(350)).await;
+        }
+        fixture.commit_during_outage(&["VACUUM pg_publication_rel"]).await;
+    }
+    fixture.check_change("", "TABLE low").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn commands_that_change_no_filter_and_no_identity_cause_no_snapshot() {
+    let setup = "CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE loads (id int PRIMARY KEY) PARTITION BY RANGE (id);
+        CREATE TABLE old_loads PARTITION OF loads DEFAULT; CREATE TABLE spare (); CREATE SCHEMA archive;
+        ALTER TABLE scans REPLICA IDENTITY USING INDEX scans_pkey; ALTER TABLE low REPLICA IDENTITY USING INDEX low_pkey;
+        CREATE PUBLICATION feed FOR TABLE orders WHERE (id >= 100), old_loads, scans WITH (publish_via_partition_root);
+        CREATE PUBLICATION other FOR TABLE loads, TABLES IN SCHEMA public";
+    let fixture = Fixture::start(&[SCANS, setup]).await;
+    for command in [
+        "GRANT SELECT (id, weight) ON scans TO PUBLIC; GRANT SELECT ON scans TO PUBLIC",
+        "ALTER TABLE orders ALTER id SET STATISTICS 10",
+        "ALTER TABLE low CLUSTER ON low_pkey; UPDATE scans SET id = id + 2",
+        "ALTER PUBLICATION other DROP TABLE ONLY loads, TABLES IN SCHEMA public",
+        "ALTER PUBLICATION feed ADD TABLE spare, TABLES IN SCHEMA archive",
+        "ALTER PUBLICATION feed DROP TABLE spare, TABLES IN SCHEMA archive",
+        "SELECT pg_stat_reset()",
+    ] {
+        fixture.check_change(command, "TABLE scans").await;
+        assert_eq!(fixture.count_table_snapshots().await, 3.0, "after {command}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_materialized_view_follows_a_wider_column_that_it_selects() {
+    let table = "CREATE TABLE loads (id int PRIMARY KEY, code char(2), codes char(2)[], span interval(1));
+        INSERT INTO loads VALUES (1, 'a', '{a}', '1.5 s')";
+    let view = "VIEW summary AS SELECT code, codes, span, count(*) FROM loads GROUP BY 1, 2, 3";
+    let fixture = Fixture::start(&[table, &format!("CREATE {view}"), PUBLISH_ALL]).await;
+    query_rows(&fixture.client, &format!("CREATE MATERIALIZED {view}; CREATE INDEX ON summary (code)")).await;
+    for change in [
+        "ALTER code TYPE char(4); INSERT INTO loads VALUES (2, 'abcd')",
+        "ALTER code TYPE text, ALTER codes TYPE text[]; INSERT INTO loads VALUES (3, 'a ', '{abc}')",
+        "ALTER span TYPE interval(4); UPDATE loads SET span = '0.1234 s' WHERE id = 3",
+    ] {
+        let change = format!("DROP VIEW summary; ALTER TABLE loads {change}; CREATE {view}");
+        fixture.check_change(&change, "TABLE summary; SELECT count FROM summary WHERE code = 'a'").await;
     }
 }

@@ -107,3 +107,49 @@ async fn a_snapshot_needs_no_memory_for_a_second_copy_of_unchanged_rows() {
     fixture.check_change("", query).await;
     fixture.check_change("DELETE FROM scans WHERE id < 5", query).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn snapshots_commit_while_steady_ddl_outdates_each_one() {
+    let tables = "CREATE TABLE orders (id serial PRIMARY KEY); CREATE TABLE fields (type regtype, relation regclass);
+        INSERT INTO fields VALUES ('integer', 'pg_class')";
+    let fixture = Fixture::start(&[tables, PUBLISH_ALL]).await;
+    let ddl = "CREATE TEMPORARY TABLE cart (); CREATE UNLOGGED TABLE batch ()";
+    let endless_ddl = format!(
+        "DO $$ BEGIN LOOP DROP TABLE IF EXISTS cart, batch; {ddl}; INSERT INTO orders DEFAULT VALUES; COMMIT; PERFORM pg_sleep(0.002);
+        END LOOP; END $$"
+    );
+    let (session, client) = (fixture.upstream.connect().await, fixture.cluster.connect(0).await);
+    tokio::select! {
+        result = session.batch_execute(&endless_ddl) => panic!("the DDL has ended with {result:?}"),
+        () = wait_until_rows(&client, "SELECT count(*) > 100 FROM orders", &["t"]) => {}
+    }
+    fixture.check_change("", "TABLE fields").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_source_reports_that_steady_ddl_invalidates_its_snapshots() {
+    let table =
+        "CREATE TYPE state AS ENUM ('open'); CREATE TABLE loads (state state); INSERT INTO loads VALUES ('open')";
+    let fixture = Fixture::start(&[table, PUBLISH_ALL]).await;
+    let renames = "DO $$ BEGIN LOOP ALTER TYPE state RENAME VALUE 'open' TO 'ajar'; ALTER TYPE state RENAME VALUE 'ajar' TO 'open';
+        COMMIT; PERFORM pg_sleep(0.002); END LOOP; END $$";
+    let session = fixture.upstream.connect().await;
+    tokio::select! {
+        result = session.batch_execute(renames) => panic!("the renames have ended with {result:?}"),
+        () = fixture.wait_for_error("stalled", &["consecutive snapshots"]) => {}
+    }
+    fixture.upstream.query_rows("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query LIKE 'DO%'").await;
+    fixture.check_change("", "TABLE loads").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn only_a_later_snapshot_scans_the_stored_rows() {
+    let fixture = Fixture::start(&[DOCKS, PUBLISH_ALL]).await;
+    let frontend = fixture.cluster.get_node("frontend-0");
+    assert_eq!(frontend.fetch_metric("tidemark_paged_scans_total").await, 0.0);
+    fixture.check_change("VACUUM FULL docks", "SELECT load FROM docks WHERE id = 1").await;
+    assert_eq!(frontend.fetch_metric("tidemark_paged_scans_total").await, 1.0);
+}
