@@ -404,6 +404,10 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1045: two runs of a simulator seed differ (a bug of the simulation)](bugs/C1045-session-times-escape-the-simulator.md)
 - [C1051: `pg_dump` rewrites the time literals of all views for each view that it dumps](bugs/C1051-dump-binds-all-views-for-each-view.md)
 - [C1100: a returning ingest worker panics if its checkpoint has a dropped table](bugs/C1100-dropped-table-crashes-replay.md)
+- [C1121: with `real_time_recency`, a quoted literal fails after an upstream widening](bugs/C1121-quoted-literal-fails-after-widening.md)
+- [C1122: a longer `char` or a more precise `interval` stops a source if a materialized view selects it](bugs/C1122-view-of-wider-char-stops-source.md)
+- [C1170: the first snapshot of a source scans each of its empty tables](bugs/C1170-first-snapshot-scans-empty-tables.md)
+- [C1171: a read with `real_time_recency` gives 72000 after its frontend was cut off](bugs/C1171-recency-wait-fails-with-72000.md)
 - [C1210: a table that is dropped right after a bulk write stays on a follower's disk](bugs/C1210-table-dropped-during-bulk-write-stays-on-disk.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
@@ -685,6 +689,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1030: a dump adds an offset to a view's text or integer literal](bugs/W1030-dump-adds-offset-to-text-literal.md)
 - [W1031: a dump omits the offset of a view's folded `timestamptz` literal](bugs/W1031-dump-moves-folded-time-literals.md)
 - [W1050: a dump omits the offset of a `timestamptz` literal whose effect depends on another literal](bugs/W1050-dump-omits-offset-of-dependent-literal.md)
+- [W1120: with `real_time_recency`, a parameter keeps the type from before an upstream widening](bugs/W1120-recent-read-keeps-former-parameter-type.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
