@@ -22,7 +22,7 @@ KNOWN_ISSUES_INTRODUCTION = f"""{KNOWN_ISSUES_HEADING}
 
 <!-- Generated from tests/known_issues/issues.toml by `python3 docs/generate.py`. -->
 
-These are the open bugs. Each id links to what is known about the bug. Where a bug has a script, CI runs it and
+These are the open bugs. Each id links to what is known about the bug. Where a bug has a script or a test, CI runs it and
 checks that a failure has that bug's reason. The [SQL reference](docs/reference/sql.md#differences-from-postgresql) lists
 the intended differences from PostgreSQL."""
 JOURNAL_INTRODUCTION = """# Journal
@@ -41,6 +41,11 @@ def format_issue_row(issue: dict[str, str]) -> str:
         label = f"[{label}](journal/bugs/{entry_paths[0].name})"
     if "script" in issue:
         label += f" ([script](tests/known_issues/{issue['script']}))"
+    if "test" in issue:
+        test_path, test_name = issue["test"].split("::")
+        if f"fn {test_name}(" not in (ROOT_DIRECTORY / test_path).read_text("utf-8"):
+            sys.exit(f"issues.toml: {test_path} lacks the test {test_name} of {issue['id']}")
+        label += f" ([test]({test_path}))"
     cells = [" ".join(text.split()).replace("|", r"\|") for text in (label, issue["description"], issue["workaround"])]
     return f"| {' | '.join(cells)} |"
 

@@ -6,4 +6,5 @@
 breaks the tie. The first fix preferred the present OIDs, which is a wrong answer after a swap of the two schemas, so the tie now gives 0A000.
 
 **State.** A view records these OIDs in its environment when it is created or upgraded, so no `ALTER` has to recover them. It stays open for the one upgrade from 86331099 or earlier, which stored only the plan.
-That needs data of such a release and a changed plan, so no script of `tests/known_issues` shows it.
+
+**Expected failure.** `an_upgrade_fails_a_changed_view_with_constants_of_two_schemas` (sql) runs the refusal, on a catalog without the recorded OIDs.

@@ -20,4 +20,4 @@ later releases. The file changes only when the node joins a deployment of this r
 
 **Tests.** `format_2::a_directory_is_refused_by_releases_before_its_last_one` and `format_2::a_new_backup_has_a_version_that_the_release_of_format_2_refuses` (disk_format).
 
-**No expected failure.** It needs rows that 0efc66b has stored under such a constraint. CI runs the scripts with the current binary only, and no fixture of that release has one.
+**Expected failure.** `a_stored_row_can_violate_a_check_after_an_upgrade` (disk_format). No fixture has a constraint whose meaning has changed, so it edits the text of one.

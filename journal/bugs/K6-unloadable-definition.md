@@ -39,4 +39,4 @@ A dataflow never changes, so a compute worker that already runs the failed plan 
 
 `sql`: `a_plan_returns_with_the_function_or_operator_that_was_missing`, `a_lost_call_returns_only_if_the_remaining_plan_determines_the_search_path`
 
-**No expected failure.** The remainder needs a view with `current_schema()`, which only earlier releases accept, and a build that lacks one of its functions. CI runs the scripts with the current binary only.
+**Expected failure.** `a_lost_call_returns_only_if_the_remaining_plan_determines_the_search_path` asserts that the view stays failed in its two undetermined cases. A script cannot show it, because it needs a build that lacks a function.

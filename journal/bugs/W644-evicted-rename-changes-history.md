@@ -17,4 +17,6 @@
 
 **No upgrade can detect it.** In history A, 86331099 creates `v (a, b)`, exchanges the two names with three renames, and runs `CREATE OR REPLACE` with the same query. In history B it creates `v (b, a)`, moves it between clusters
 as often, and runs the same replacement. Both a renamed column and a move are a `ReplaceDefinition`, and the archive has no names, so after the eviction both store the same view and the same rows. A rule that refuses A
-refuses B, which is D838. The bug needs data of that release, so no script of `tests/known_issues` shows it.
+refuses B, which is D838.
+
+**Expected failure.** `a_rename_that_was_evicted_before_the_upgrade_changes_an_earlier_read` (sql), on a catalog without summaries, as that release stored it.

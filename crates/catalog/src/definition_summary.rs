@@ -231,8 +231,12 @@ impl Catalog {
             // A role that the same transaction creates can only have got the view from its previous owner.
             let reader = previous.get_item(view.id).unwrap_or(view);
             while let Some((input, until)) = pending.pop() {
-                let is_allowed = previous.check_view_input(reader, input).is_ok();
-                let denied_until = if is_allowed { previous.find_denied_until(input).min(until) } else { until };
+                let denied_until = match previous.check_view_input(reader, input) {
+                    // The summary takes over its existing inputs below, so that a later grant on one of them counts.
+                    Ok(()) if input.owner == reader.owner => previous.find_final_denial(input).min(until),
+                    Ok(()) => previous.find_denied_until(input).min(until),
+                    Err(_) => until,
+                };
                 summary.inputs.remove(&input.id);
                 let successor = successors.get(&input.get_ordinal());
                 // The privileges on a table's successor can still change, and decide at its own drop.
@@ -244,10 +248,10 @@ impl Catalog {
                     summary.insert_input(*successor, until);
                 }
                 // A later revocation from the same owner covers what it has read through the dropped view.
-                if input.owner == reader.owner && visited.insert(input.id) {
+                if input.owner == reader.owner && visited.insert((input.id, until)) {
                     for (id, end) in previous.list_recorded_inputs(input) {
                         match dropped.get(&id) {
-                            Some(item) if !visited.contains(&id) => pending.push((item, until.min(end))),
+                            Some(item) => pending.push((item, until.min(end))),
                             None if self.items.contains_key(&id) => summary.insert_input(id, until.min(end)),
                             _ => {}
                         }
@@ -270,6 +274,16 @@ impl Catalog {
         current.chain(earlier.map(|(id, until)| (*id, *until)))
     }
 
+    /// Returns the time before which the definitions of `view` are unknown, or read a dropped relation that its owner could not read.
+    fn find_final_denial(&self, view: &Item) -> Timestamp {
+        if view.as_table().is_some() || self.has_ownership(&view.owner, READ_ALL_ROLE) {
+            return 0;
+        }
+        let dropped_inputs = self.list_recorded_inputs(view).filter(|(id, _)| self.get_item(*id).is_none());
+        let since = view.get_summary().map_or(view.revision.defined_at, |summary| summary.since);
+        dropped_inputs.map(|(_, until)| until).fold(since, Ord::max)
+    }
+
     /// Returns the time before which the rows of `root` can come from a relation that the owner of a view may not read.
     pub(crate) fn find_denied_until(&self, root: &Item) -> Timestamp {
         let (mut pending, mut visited) = (BinaryHeap::from([(Timestamp::MAX, root.id)]), BTreeSet::new());
@@ -278,16 +292,12 @@ impl Catalog {
             let Some(view) = self.get_item(id).filter(|item| item.as_table().is_none() && visited.insert(id)) else {
                 continue;
             };
-            let may_read_all = self.has_ownership(&view.owner, READ_ALL_ROLE);
-            if !may_read_all {
-                let since = view.get_summary().map_or(view.revision.defined_at, |summary| summary.since);
-                denied_until = denied_until.max(since.min(limit));
-            }
+            denied_until = denied_until.max(self.find_final_denial(view).min(limit));
             for (id, until) in self.list_recorded_inputs(view) {
                 match self.get_item(id) {
                     Some(input) if self.check_view_input(view, input).is_ok() => pending.push((until.min(limit), id)),
-                    None if may_read_all => {}
-                    _ => denied_until = denied_until.max(until.min(limit)),
+                    None => {}
+                    Some(_) => denied_until = denied_until.max(until.min(limit)),
                 }
             }
         }

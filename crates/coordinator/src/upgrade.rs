@@ -8,7 +8,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidemark_catalog::metadata::{LayoutChange, Metadata, MetadataChange};
-use tidemark_catalog::{Catalog, CatalogOp, HotKeys, StagingOp, count_message_bytes};
+use tidemark_catalog::{
+    Catalog, CatalogOp, HotKeys, Item, ItemKind, MaterializedView, StagingOp, count_message_bytes, has_load_error,
+    is_failing_plan,
+};
 use tidemark_repr::{CollectionId, SqlResult, Timestamp};
 
 use crate::generations::MAX_TOTAL_STAGE_BYTES;
@@ -27,6 +30,8 @@ const STEP_BYTES: usize = 4 << 20;
 #[derive(Default)]
 pub(crate) struct Upgrade {
     changes: VecDeque<MetadataChange>,
+    /// The replacements of views. They are in the last step, whose cut also switches their generations.
+    replacements: Vec<CatalogOp>,
     /// This build's results version, unless the stored plans have it.
     results_version: Option<String>,
 }
@@ -44,6 +49,7 @@ impl Upgrade {
         let mut operations =
             Vec::from_iter(may_have_lost_password_removals(state).then_some(CatalogOp::SuspendPasswords));
         operations.extend(list_operations(&state.metadata.catalog, results_version.is_some()));
+        let replacements = extract_replacements(&state.metadata.catalog, &mut operations);
         if results_version.is_some() {
             operations.extend(replan_other_definitions(&state.metadata.catalog, list_operations));
         }
@@ -62,7 +68,7 @@ impl Upgrade {
         if !changes.is_empty() {
             tracing::info!(change_count = changes.len(), "upgrading the stored metadata");
         }
-        Ok(Self { changes, results_version })
+        Ok(Self { changes, replacements, results_version })
     }
 
     /// Adds the next step to `draft` and `command`. Returns whether the upgrade is then complete.
@@ -75,6 +81,9 @@ impl Upgrade {
             draft.push_changes([change]);
         }
         let is_complete = self.changes.is_empty();
+        if is_complete && !self.replacements.is_empty() {
+            draft.push_changes([MetadataChange::Ddl(std::mem::take(&mut self.replacements))]);
+        }
         command.planned_results_version = self.results_version.take_if(|_| is_complete);
         is_complete
     }
@@ -111,13 +120,43 @@ pub(crate) fn may_have_lost_password_removals(state: &State) -> bool {
     version.starts_with("3/") && (!lineage.list_upgrades().is_empty() || catalog.is_restored() || has_format_1_item())
 }
 
+/// Returns whether the failing plan of `rebound` would make retained times unreadable that the plan of `stored` can compute.
+fn discards_retained_times(catalog: &Catalog, stored: &Item, rebound: &MaterializedView) -> bool {
+    is_failing_plan(&rebound.plan)
+        && stored.as_materialized_view().is_some_and(|view| view.environment.is_some() && !has_load_error(&view.plan))
+        && catalog.list_transitive_dependents([stored.id]).iter().any(|item| item.get_retain_history_ms() > 0)
+}
+
+/// Removes those of `operations` that would discard retained times, and returns replacements with their failing plans. The
+/// stored plan then stays as a former definition, and computes the times between the end of the archive and the upgrade.
+fn extract_replacements(catalog: &Catalog, operations: &mut Vec<CatalogOp>) -> Vec<CatalogOp> {
+    let mut replacements = Vec::new();
+    operations.retain(|operation| {
+        let CatalogOp::RebindView { id, view } = operation else { return true };
+        let stored = catalog.get_item(*id).filter(|_| catalog.check_no_restore().is_ok());
+        let Some(stored) = stored.filter(|stored| discards_retained_times(catalog, stored, view)) else { return true };
+        replacements.push(CatalogOp::ReplaceDefinition {
+            id: *id,
+            create_sql: stored.create_sql.clone(),
+            dependencies: stored.dependencies.clone(),
+            kind: Box::new(ItemKind::MaterializedView((**view).clone())),
+        });
+        false
+    });
+    replacements
+}
+
 /// Returns the operations that end the staged definitions, whose sessions are gone, and plan the former ones again. One
-/// whose catalog is evicted cannot be bound. It keeps its plan, which has the results that its times had.
+/// whose catalog is evicted cannot be bound. It keeps its plan, which has the results that its times had. So does one that
+/// this build refuses, if its times are retained.
 fn replan_other_definitions(catalog: &Catalog, list_operations: ListUpgradeOperations) -> Vec<CatalogOp> {
     let replan_former = |(id, end): (CollectionId, Timestamp)| {
+        let (_, former) = catalog.find_definition_at(id, end - 1)?;
         let operations = list_operations(&catalog.rewind_definition(id, end - 1)?, true);
         operations.into_iter().find_map(|operation| match operation {
-            CatalogOp::RebindView { id: rebound_id, view } if rebound_id == id => {
+            CatalogOp::RebindView { id: rebound_id, view }
+                if rebound_id == id && !discards_retained_times(catalog, former, &view) =>
+            {
                 Some(StagingOp::RebindDefinition { id, end, view })
             }
             _ => None,

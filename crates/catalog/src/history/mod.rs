@@ -55,6 +55,9 @@ struct EndedVersion {
     /// Whether the change is known to have given no item or schema another owner, and no item another schema.
     #[serde(default)]
     keeps_owner_and_schema: bool,
+    /// Whether `object` is an item that is known to have kept its name through the change.
+    #[serde(default)]
+    keeps_name: bool,
 }
 
 /// A clone takes constant time, and an append or an eviction logarithmic time.
@@ -81,16 +84,12 @@ impl CatalogHistory {
         self.changed_at = self.changed_at.max(timestamp);
     }
 
-    fn append_version(&mut self, object: ObjectVersion, keeps_owner_and_schema: bool, timestamp: Timestamp) {
-        self.advance_to(timestamp);
+    /// Sets the `byte_offset` of `version`, and raises its `to` to the last change.
+    fn append_version(&mut self, version: EndedVersion) {
+        self.advance_to(version.to);
         let byte_offset = self.next_byte_offset;
-        self.next_byte_offset += count_message_bytes(&object) as u64 + VERSION_OVERHEAD_BYTES;
-        self.versions.push_back(Arc::new(EndedVersion {
-            to: self.changed_at,
-            byte_offset,
-            object,
-            keeps_owner_and_schema,
-        }));
+        self.next_byte_offset += count_message_bytes(&version.object) as u64 + VERSION_OVERHEAD_BYTES;
+        self.versions.push_back(Arc::new(EndedVersion { to: self.changed_at, byte_offset, ..version }));
         while self.count_bytes_before(self.versions.len()) > MAX_HISTORY_BYTES {
             self.evict_versions(self.versions[0].to);
         }
@@ -141,7 +140,7 @@ impl CatalogHistory {
                 restore::set_id_offset(Arc::make_mut(item), id_offset);
             }
             if !matches!(object, ObjectVersion::Cluster(..)) {
-                translated.append_version(object, version.keeps_owner_and_schema, version.to);
+                translated.append_version(EndedVersion { object, ..**version });
             }
         }
         translated.tombstones.insert_tombstone(Tombstone::SystemRelations, timestamp);
@@ -311,7 +310,10 @@ impl Catalog {
             Arc::make_mut(role).password_verifier = None;
         }
         let keeps_owner_and_schema = self.has_owner_and_schema_of(&ended);
-        self.history.append_version(ended, keeps_owner_and_schema, timestamp);
+        let keeps_name = matches!(&ended, ObjectVersion::Item(id, Some(old))
+            if self.get_item(*id).is_some_and(|new| new.name == old.name));
+        let version = EndedVersion { to: timestamp, byte_offset: 0, object: ended, keeps_owner_and_schema, keeps_name };
+        self.history.append_version(version);
     }
 
     /// Returns false if the object of the `ended` version still exists, and has another owner or schema.

@@ -72,7 +72,8 @@ impl Tombstones {
         let may_have_moved = !version.keeps_owner_and_schema;
         let (tombstone, may_be_revocation) = match &version.object {
             ObjectVersion::Item(_, item) => {
-                (item.as_ref().map(|item| Tombstone::Name(item.name.clone())), item.is_some() && may_have_moved)
+                let former_name = item.as_ref().filter(|_| !version.keeps_name).map(|item| item.name.clone());
+                (former_name.map(Tombstone::Name), item.is_some() && may_have_moved)
             }
             ObjectVersion::Schema(name, schema) => {
                 (Some(Tombstone::Schema(name.clone())), schema.is_some() && may_have_moved)

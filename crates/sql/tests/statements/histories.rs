@@ -202,3 +202,20 @@ fn a_rename_by_dbt_does_not_discard_retained_history() {
     session.execute("ALTER MATERIALIZED VIEW mart RESET (RETAIN HISTORY)").unwrap();
     session.execute("ALTER TABLE former RENAME TO former__dbt_backup").unwrap();
 }
+
+#[test]
+fn a_renamed_relation_stays_readable_unless_another_one_had_its_name() {
+    for has_namesake in [false, true] {
+        let mut session = Session::new();
+        let namesake = if has_namesake { "loads" } else { "other" };
+        let tables = format!("CREATE TABLE back.staged (id int); CREATE TABLE back.{namesake} (id int)");
+        session.execute(&format!("CREATE ROLE clerk SUPERUSER; CREATE SCHEMA back; {tables}")).unwrap();
+        let timestamp = session.catalog.get_change_timestamp();
+        session.execute(&format!("DROP TABLE back.{namesake}; ALTER TABLE back.staged RENAME TO loads")).unwrap();
+        session.execute("ALTER TABLE back.loads ADD weight int, SET (RETAIN HISTORY FOR '1h')").unwrap();
+        let since = session.catalog.get_change_timestamp();
+        session.catalog.apply(&CatalogOp::CompactHistory { since }, 0).unwrap();
+        let result = format_plan(&session.catalog.rewind_to(timestamp), "TABLE loads", Some(timestamp));
+        assert_eq!(result.err().map(|error| error.state.to_string()).as_deref(), has_namesake.then_some("72000"));
+    }
+}

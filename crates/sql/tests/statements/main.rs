@@ -4,6 +4,7 @@
 mod catalog;
 mod dependents;
 mod environments;
+mod expected_failures;
 mod extensions;
 mod guards;
 mod histories;

@@ -25,7 +25,7 @@ fn format_plan(session: &Session) -> String {
 }
 
 /// Runs `statement` as 86331099 could: the views above its relation get only new revisions.
-fn execute_without_dependents(session: &mut Session, statement: &str) {
+pub fn execute_without_dependents(session: &mut Session, statement: &str) {
     let mut without_view = Session { catalog: session.catalog.clone(), context: session.context.clone() };
     let id = session.get_item("v").id;
     without_view.catalog.apply(&CatalogOp::DropItems { ids: vec![id], if_exists: false, cascade: true }, 0).unwrap();

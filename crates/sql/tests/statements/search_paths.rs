@@ -57,6 +57,7 @@ fn a_view_fails_if_its_plan_does_not_determine_the_search_path() {
     }
 }
 
+/// The undetermined cases are the expected failure of K6.
 #[test]
 fn a_lost_call_returns_only_if_the_remaining_plan_determines_the_search_path() {
     for (expressions, is_determined) in [

@@ -8,6 +8,9 @@ use crate::disk_format::format_1::{TOPOLOGY, check_objects, connect_as, extract_
 use crate::disk_format::format_2_extended::check_recorded_queries;
 use crate::disk_format::replace_in_snapshot;
 
+/// The last time that the archive of `checkpointed_live.largest` has in the fixture.
+const LAST_ARCHIVED_TIME: i64 = 1799547212594;
+
 pub const ARCHIVE: &str = "../format-3/files.tar.gz";
 const EXPECTED_FILE: &str = "../format-3/expected.tsv";
 
@@ -68,7 +71,6 @@ async fn a_restore_keeps_the_history_of_a_replaced_view_beyond_an_eviction() {
 /// The edited query makes the upgrade change the last row of `largest` from 120 to 1.
 #[tokio::test]
 async fn archived_times_keep_the_rows_of_the_earlier_build() {
-    const LAST_ARCHIVED_TIME: i64 = 1799547212594;
     let directory = extract_archive_directory(ARCHIVE, "data");
     let replacements = [("max(total) FROM checkpointed_live", "min(total) FROM checkpointed_live")];
     replace_in_snapshot(directory.path(), &replacements, |checksum| rmp_serde::to_vec(&checksum).unwrap());
@@ -88,4 +90,36 @@ async fn archived_times_keep_the_rows_of_the_earlier_build() {
             _ => assert_eq!(query_error(&client, &sql).await.0, "72000"),
         }
     }
+}
+
+#[tokio::test]
+async fn a_view_that_the_upgrade_fails_keeps_its_unarchived_times() {
+    let directory = extract_archive_directory(ARCHIVE, "data");
+    let replacements = [("max(total) FROM checkpointed_live", "mux(total) FROM checkpointed_live")];
+    replace_in_snapshot(directory.path(), &replacements, |checksum| rmp_serde::to_vec(&checksum).unwrap());
+    let cluster = TestCluster::start_in(directory, &TOPOLOGY);
+    let client = cluster.connect(0).await;
+    assert_eq!(query_error(&client, "TABLE checkpointed_live.largest").await.0, "0A000");
+    let replacement = "CREATE OR REPLACE MATERIALIZED VIEW checkpointed_live.largest AS
+        SELECT min(total) AS max FROM checkpointed_live.dock_totals";
+    query_rows(&client, replacement).await;
+    assert_eq!(query_rows(&client, "TABLE checkpointed_live.largest").await, ["1"]);
+    let sql = "SELECT min(upper) > min(replaced_at) FROM tidemark.archives JOIN tidemark.objects o USING (name)
+        WHERE o.schema = 'checkpointed_live' AND name = 'largest'";
+    wait_until_rows(&client, sql, &["t"]).await;
+    for timestamp in [LAST_ARCHIVED_TIME, LAST_ARCHIVED_TIME + 1] {
+        assert_eq!(query_rows(&client, &format!("TABLE checkpointed_live.largest AS OF {timestamp}")).await, ["120"]);
+    }
+}
+
+/// The expected failure of C59. The edited text stands for a constraint to which this build gives another meaning.
+#[tokio::test]
+async fn a_stored_row_can_violate_a_check_after_an_upgrade() {
+    let directory = extract_archive_directory(ARCHIVE, "data");
+    replace_in_snapshot(directory.path(), &[("weight_kg > 0", "weight_kg < 0")], |checksum| {
+        rmp_serde::to_vec(&checksum).unwrap()
+    });
+    let cluster = TestCluster::start_in(directory, &TOPOLOGY);
+    let update = "UPDATE checkpointed_live.loads SET dock = dock";
+    assert_eq!(query_error(&cluster.connect(0).await, update).await.0, "23514");
 }

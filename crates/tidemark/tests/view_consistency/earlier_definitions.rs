@@ -37,6 +37,26 @@ async fn the_privileges_at_the_drop_of_a_former_input_decide() {
 }
 
 #[tokio::test]
+async fn a_grant_covers_a_former_input_view_that_was_dropped_during_a_revocation() {
+    let (cluster, operator) = start_with_statements(&[SCHEMA]).await;
+    let analyst = connect_with_search_path(&cluster, "analyst", "public").await;
+    query_rows(&analyst, "CREATE VIEW plain_scans AS TABLE scans").await;
+    let query = format!("TABLE report AS OF {}", commit_write(&analyst, &define_view("report", "plain_scans")).await);
+    query_rows(&analyst, &define_view("report", "loads")).await;
+    query_rows(&operator, "REVOKE SELECT ON scans FROM analyst").await;
+    query_rows(&analyst, "DROP VIEW plain_scans").await;
+    for is_evicted in [false, true] {
+        if is_evicted {
+            evict_catalog_history(&operator).await;
+        }
+        assert_eq!(query_error(&analyst, &query).await.0, "72000");
+        query_rows(&operator, "GRANT SELECT ON scans TO analyst").await;
+        assert_eq!(query_rows(&analyst, &query).await, ["1|0.1"]);
+        query_rows(&operator, "REVOKE SELECT ON scans FROM analyst").await;
+    }
+}
+
+#[tokio::test]
 async fn a_revocation_covers_a_renamed_table_before_its_primary_key() {
     let (cluster, operator) = start_with_statements(&[SCHEMA]).await;
     let analyst = connect_with_search_path(&cluster, "analyst", "public").await;
