@@ -67,6 +67,10 @@ def check_retained_history(directory, connection):
     shutil.copytree(directory / "target", directory / "state")
     clone = ["clone", "--state", "state", "--full-refresh", "-s", "parcels", "heavy", "loads"]
     run_dbt(directory, *clone, expected_error="retained history of analytics.loads")
+    audit = "analytics_dbt_test__audit"
+    connection.execute(f"CREATE SCHEMA IF NOT EXISTS {audit}")
+    connection.execute(f"CREATE TABLE {audit}.unique_loads_depot (id int) WITH (RETAIN HISTORY FOR '1h')")
+    run_dbt(directory, "test", "--store-failures", expected_error=f"retained history of {audit}.unique_loads_depot")
     for materialization in ["'live_materialized_view'", "'view'"]:
         write_model(directory, "heavy", materialization, MODELS["heavy"][1])
         run_dbt(directory, "run", "-s", "heavy", expected_error="retained history of analytics.loads")
@@ -75,14 +79,14 @@ def check_retained_history(directory, connection):
 
 
 def check_model_options(directory, connection):
-    """The live materializations apply `sql_header` and contracts, and materialized views lose unlisted grants."""
+    """The live materializations apply `sql_header` and contracts, and views lose unlisted grants."""
     header = "sql_header=\"SET TIME ZONE 'America/Chicago';\""
     query = "select extract(epoch from timestamptz '1970-01-01 00:00')::int as seconds"
     write_model(directory, "zoned", f"'live_view', {header}", query)
     contract = {"name": "contracted", "config": {"contract": {"enforced": True}}}
     contract["columns"] = [{"name": "id", "data_type": "integer"}]
     (directory / "models/contract.yml").write_text(json.dumps({"version": 2, "models": [contract]}))
-    names = {"contracted": "'live_materialized_view'", "granted": "'materialized_view'"}
+    names = {"contracted": "'live_materialized_view'", "granted": "'materialized_view'", "plain": "'live_view'"}
     for grantees in [["viewer", "auditor", "public"], ["auditor"]]:
         for name, materialization in names.items():
             write_model(

@@ -1,4 +1,5 @@
-{# dbt finds the grants to revoke in information_schema, which omits materialized views as PostgreSQL's does. #}
+{# dbt finds the grants to revoke in information_schema, which omits materialized views as PostgreSQL's does.
+   It also misses the grants on a view of a group role, and cannot revoke from PUBLIC. #}
 
 {# Returns the statements that revoke what `grant_config` does not list. Without a `grant_config`, grants are not dbt's. #}
 {% macro list_revocations(relation, grant_config) %}

@@ -30,9 +30,9 @@
   {% endcall %}
   {% if relation_type == 'materialized_view' %}
     {% do tidemark.synchronize_indexes(relation) %}
-    {% do tidemark.revoke_unlisted_grants(relation, config.get('grants')) %}
   {% endif %}
-  {% do apply_grants(relation, config.get('grants'), should_revoke=True) %}
+  {% do tidemark.revoke_unlisted_grants(relation, config.get('grants')) %}
+  {% do apply_grants(relation, config.get('grants'), should_revoke=False) %}
   {% do persist_docs(relation, model) %}
   {{ run_hooks(post_hooks, inside_transaction=True) }}
   {% do adapter.commit() %}

@@ -32,9 +32,9 @@
   {{ return(rows | selectattr('schema', 'equalto', schema) | selectattr('name', 'equalto', name) | list) }}
 {% endmacro %}
 
-{# Fails before the first node runs if a seed or a stock materialization would drop retained history. #}
+{# Fails before the first node runs if a seed, a test or a stock materialization would drop retained history. #}
 {% macro check_selected_resources() %}
-  {% if execute and flags.WHICH in ['build', 'run', 'seed', 'retry'] %}
+  {% if execute and flags.WHICH in ['build', 'run', 'seed', 'test', 'retry'] %}
     {% set retained_rows = tidemark.list_retained_dependents() %}
     {% for id in selected_resources if id in graph.nodes %}
       {% set node = graph.nodes[id] %}
@@ -44,6 +44,8 @@
       {% set rows = tidemark.select_relation_rows(retained_rows, node.schema, node.alias) %}
       {% if materialized in ['view', 'table'] or (kept_type and rows and rows[0]['type'] != kept_type) %}
         {% do tidemark.check_no_retained_history(rows, 'Exclude ' ~ node.name ~ ' from the run, or use a live materialization.') %}
+      {% elif materialized == 'test' and (flags.STORE_FAILURES if node.config.get('store_failures') is none else node.config.store_failures) %}
+        {% do tidemark.check_no_retained_history(rows, 'Set store_failures: false for ' ~ node.name ~ '.') %}
       {% elif kept_type and is_full_refresh %}
         {% do tidemark.check_no_retained_history(rows, 'Set full_refresh: false for ' ~ node.name ~ '.') %}
       {% endif %}
