@@ -407,6 +407,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1121: with `real_time_recency`, a quoted literal fails after an upstream widening](bugs/C1121-quoted-literal-fails-after-widening.md)
 - [C1122: a longer `char` or a more precise `interval` stops a source if a materialized view selects it](bugs/C1122-view-of-wider-char-stops-source.md)
 - [C1125: the drop of a former input view during a `REVOKE` on its table denies history for good](bugs/C1125-dropped-view-makes-revoke-permanent.md)
+- [C1146: Tidemark accepts forms whose dump PostgreSQL 15 refuses](bugs/C1146-dump-has-forms-that-postgresql-refuses.md)
 - [C1170: the first snapshot of a source scans each of its empty tables](bugs/C1170-first-snapshot-scans-empty-tables.md)
 - [C1171: a read with `real_time_recency` gives 72000 after its frontend was cut off](bugs/C1171-recency-wait-fails-with-72000.md)
 - [C1210: a table that is dropped right after a bulk write stays on a follower's disk](bugs/C1210-table-dropped-during-bulk-write-stays-on-disk.md)
@@ -491,6 +492,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D928: The replacement of a worker that is only down deletes the last copy of a restored history](bugs/D928-replacement-discards-restored-history.md)
 - [D929: After a catalog eviction, the replacement of a worker that is only down deletes the last copy of earlier times](bugs/D929-replacement-discards-history-before-eviction.md)
 - [D930: a trial upgrade on a copy of a `tidemark up` directory takes the original's replication slot](bugs/D930-upgraded-up-copy-takes-slot.md)
+- [D1126: `dbt test --store-failures` drops retained history](bugs/D1126-dbt-stored-failures-drop-history.md)
 - [D1145: an upgrade that fails a retained view loses its last times, also in its dependents](bugs/D1145-failed-upgrade-of-view-loses-last-times.md)
 - [D1160: after an eviction, the times before a rename are unreadable under both names](bugs/D1160-eviction-hides-history-before-rename.md)
 - [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
@@ -727,6 +729,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [X837: After `ADD PRIMARY KEY` and a rename, a `REVOKE` no longer covers the history of another role's view](bugs/X837-rename-after-added-key-bypasses-revoke.md)
 - [X916: after `ADD PRIMARY KEY`, dropping the table undoes a `REVOKE` for the history of another role's view](bugs/X916-drop-after-added-key-undoes-revoke.md)
 - [X1052: after an eviction, a role reads a replaced definition at a time when it lacked access](bugs/X1052-evicted-revocation-exposes-replaced-definition.md)
+- [X1127: a role that is removed from the `grants` of a `live_view` keeps its access](bugs/X1127-dbt-live-view-keeps-grants.md)
 - [The available memory of a cgroup is overestimated](bugs/cgroup-memory-is-overestimated.md)
 - [An unreadable log entry gives a result that openraft forbids](bugs/empty-read-violates-raft-contract.md)
 - [A file size limit ends the node](bugs/file-size-limit-ends-node.md)
