@@ -32,6 +32,8 @@ class Issue:
     workaround: str
     # Empty if no script shows the bug.
     script: str = ""
+    # The Rust test that shows it instead. `cargo test` runs that.
+    test: str = ""
     # A regular expression for the output that shows the bug.
     reason: str = ""
     arguments: list[str] = field(default_factory=list)
