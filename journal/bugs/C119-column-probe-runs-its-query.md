@@ -8,7 +8,9 @@
 
 **Fix.** A literal that is compared with a literal stays in the template, and `LIMIT 0` adds a false filter.
 
-**Cost.** Queries that differ in such a comparison no longer share a plan. A condition that is false only for the value of a parameter still
-evaluates an ungrouped aggregate below it.
+**Cost.** Queries that differ in such a comparison no longer share a plan.
+
+**Second fix.** A condition that was false only for the value of a parameter still evaluated an ungrouped aggregate below it. Pushdown now copies a condition
+on parameters that cannot fail below the aggregate, and keeps it above too. Stored views have no parameters, so their plans do not change.
 
 **Test.** `a_column_probe_does_not_run_its_query` (relational).

@@ -15,8 +15,8 @@ the attempts now number the joined rows.
 **Cost.** A finite recursion below such a limit runs up to five times if few of its rows have a match. Only one recursion of a statement
 is ended in this way.
 
-**Still open** (`outer_limit_hides_limited_recursion.py`). `find_below_top_k` stops at the first ungrouped `TopK`, so a limit below another one
-may not end the recursion. Nor does the limit of a select list that can fail and also has a set-returning function. Searching the input of that
-`TopK` has not been tried.
+**Second fix.** The search stopped at the first ungrouped `TopK`, so a limit below another one did not end the recursion. It now continues in the input.
+
+**Still open** (`table_function_hides_limited_recursion.py`). The limit of a select list that can fail and also has a set-returning function does not end the recursion.
 
 **Test.** `a_limit_below_a_fallible_select_list_ends_a_joined_recursion` (relational).

@@ -1,9 +1,9 @@
-"""A pipeline that ends with a query reports its conflict in response to Sync, which psycopg cannot handle.
+"""A pipeline whose client waits for its last result gets its conflict in response to Sync, which psycopg cannot handle.
 
-Expected: the error replaces the completion of the last statement.
+Control: the other session writes nothing.
 """
 
-from answer_helpers import exit_with_verdict, start_small_cluster
+from answer_helpers import IS_CONTROL, exit_with_verdict, start_small_cluster
 from harness import SqlError
 from wire import encode_message, encode_statement
 
@@ -13,12 +13,13 @@ connection, other = cluster.open_connection(), cluster.open_connection()
 other.run_query("CREATE TABLE docks (id int PRIMARY KEY, pallets int); INSERT INTO docks VALUES (1, 0)")
 connection.socket.sendall(encode_statement(UPDATE) + encode_message(b"H"))
 results = connection.read_results()
-received, violations = [next(results)], []
-other.run_query(UPDATE)
-connection.socket.sendall(encode_statement("TABLE docks") + encode_message(b"S"))
+next(results)
+if not IS_CONTROL:
+    other.run_query(UPDATE)
+connection.socket.sendall(encode_message(b"S"))
+violations = []
 try:
-    received.extend(results)
+    list(results)
 except SqlError as error:
-    if "SELECT 1" in received:
-        violations.append(f"the response to Sync is {error.state}")
+    violations.append(f"the response to Sync is {error.state}")
 exit_with_verdict(violations)

@@ -1,6 +1,6 @@
 """A query fails on a row that its result does not need. The second argument is the id of the bug.
 
-Expected: the rows of PostgreSQL, which evaluates neither cast for that row.
+Expected: the rows of PostgreSQL, which does not evaluate the cast for that row.
 """
 
 import sys
@@ -8,10 +8,8 @@ import sys
 from answer_helpers import exit_with_verdict, start_small_cluster
 
 WEIGHTS = "SELECT id, (SELECT weight FROM loads WHERE id = reference::int) FROM events"
-TOTAL = "SELECT sum(reference::int) FROM events"
 CASES = {
     "C118": (f"WITH weights AS ({WEIGHTS}) SELECT weight FROM weights ORDER BY id LIMIT 1", [("10",)]),
-    "C119": (f"PREPARE total (int) AS SELECT * FROM ({TOTAL}) s WHERE $1 = 1; EXECUTE total (0)", []),
 }
 connection = start_small_cluster().open_connection()
 connection.run_query("""

@@ -81,6 +81,8 @@ pub enum AuthenticationStep {
 #[derive(Debug, Default)]
 pub struct Output {
     bytes: Vec<u8>,
+    /// The start and the end of the latest `CommandComplete`, if it is still in `bytes`.
+    last_completion: Option<(usize, usize)>,
 }
 
 impl Output {
@@ -96,6 +98,7 @@ impl Output {
 
     /// Removes all messages.
     pub fn clear(&mut self) {
+        self.last_completion = None;
         self.bytes.clear();
         self.bytes.shrink_to(RETAINED_OUTPUT_BYTES);
     }
@@ -104,7 +107,15 @@ impl Output {
     pub fn split_off(&mut self, offset: usize) -> Vec<u8> {
         let tail = self.bytes[offset..].to_vec();
         self.bytes.truncate(offset);
+        self.last_completion = None;
         tail
+    }
+
+    /// Removes the last message if it is a `CommandComplete`.
+    pub fn remove_final_completion(&mut self) {
+        if let Some((start, _)) = self.last_completion.take().filter(|(_, end)| *end == self.bytes.len()) {
+            self.bytes.truncate(start);
+        }
     }
 
     /// Appends messages that are already encoded.
@@ -189,12 +200,18 @@ impl Output {
 
     /// Appends `CommandComplete`.
     pub fn write_completion(&mut self, tag: &str) {
-        self.write_message(b'C', |body| put_string(body, tag));
+        self.write_completion_message(|body| put_string(body, tag));
+    }
+
+    fn write_completion_message(&mut self, write_body: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        self.write_message(b'C', write_body);
+        self.last_completion = Some((start, self.bytes.len()));
     }
 
     /// Appends `CommandComplete` with a row count after the `tag`.
     pub fn write_counted_completion(&mut self, tag: &str, row_count: u64) {
-        self.write_message(b'C', |body| {
+        self.write_completion_message(|body| {
             body.put_slice(tag.as_bytes());
             body.push(b' ');
             put_string(body, itoa::Buffer::new().format(row_count));

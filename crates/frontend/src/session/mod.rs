@@ -195,6 +195,10 @@ impl Session {
         let mut result = self.run_pending_reads(is_implicit).await;
         if result.is_ok() {
             result = if is_implicit { self.commit_transaction().await } else { self.start_bound_queries().await };
+            if is_implicit && result.is_err() {
+                // The error becomes that of the last statement, because psycopg cannot handle one in response to `Sync`.
+                self.connection.output.remove_final_completion();
+            }
         }
         if let Err(error) = result {
             Box::pin(self.report_error(error)).await?;

@@ -72,19 +72,23 @@ impl PrefixJoin {
 
     /// Returns the first join with a recursion that is the input of a `TopK` in `plan`, and the path to that operator.
     fn find_below_top_k(plan: &RelationExpr, prefix_id: LocalId) -> Option<(Self, Vec<usize>)> {
-        match plan {
-            RelationExpr::Recursive { .. } => None,
-            RelationExpr::TopK { input, group_key, order, limit, offset } if group_key.is_empty() => {
-                let (order, limit, offset) = (order.clone(), limit.clone(), offset.clone());
-                let finishing = Finishing { order, limit, offset, ..Finishing::new_identity(input.get_arity()) };
-                Some((Self::from_limit(input, &finishing, prefix_id).filter(Self::is_recursive)?, Vec::new()))
-            }
-            _ => plan.list_inputs().into_iter().enumerate().find_map(|(index, input)| {
-                let (join, mut path) = Self::find_below_top_k(input, prefix_id)?;
-                path.insert(0, index);
-                Some((join, path))
-            }),
+        if matches!(plan, RelationExpr::Recursive { .. }) {
+            return None;
         }
+        if let RelationExpr::TopK { input, group_key, order, limit, offset } = plan
+            && group_key.is_empty()
+        {
+            let (order, limit, offset) = (order.clone(), limit.clone(), offset.clone());
+            let finishing = Finishing { order, limit, offset, ..Finishing::new_identity(input.get_arity()) };
+            if let Some(join) = Self::from_limit(input, &finishing, prefix_id).filter(Self::is_recursive) {
+                return Some((join, Vec::new()));
+            }
+        }
+        plan.list_inputs().into_iter().enumerate().find_map(|(index, input)| {
+            let (join, mut path) = Self::find_below_top_k(input, prefix_id)?;
+            path.insert(0, index);
+            Some((join, path))
+        })
     }
 
     /// No binding may have `prefix_id` or a greater identifier.

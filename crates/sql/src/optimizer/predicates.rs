@@ -110,6 +110,14 @@ impl<'a> Pushdown<'a> {
             pushed.extend(is_pushed.then_some(rewritten));
             !is_pushed
         });
+        if matches!(&plan, RelationExpr::Reduce { group_key, .. } if group_key.is_empty()) {
+            // The aggregate has a row even without input, so a condition on parameters also stays above it.
+            let conditions = predicates.iter().filter(|predicate| is_constant(predicate) && !predicate.can_fail());
+            let has_parameter = |node: &ScalarExpr| matches!(node, ScalarExpr::Parameter(_));
+            let conditions = conditions.filter(|predicate| predicate.contains(has_parameter));
+            pushed
+                .extend(conditions.filter(|predicate| self.budget.charge_expressions([*predicate]).is_some()).cloned());
+        }
         for input in plan.list_inputs_mut() {
             *input = self.push_predicates(input.take(), pushed.clone());
         }

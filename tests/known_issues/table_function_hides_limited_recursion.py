@@ -1,6 +1,6 @@
-"""An outer LIMIT below a select list that can fail keeps an inner LIMIT from ending a joined recursion.
+"""A set-returning function in a select list that can fail keeps LIMIT from ending a joined recursion.
 
-Usage: SCRIPT BINARY [--control]. --control omits the outer LIMIT. Expected: 3 rows, as in PostgreSQL.
+Usage: SCRIPT BINARY [--control]. --control omits that function. Expected: 3 rows, as in PostgreSQL.
 """
 
 from answer_helpers import IS_CONTROL, exit_with_verdict, start_small_cluster
@@ -11,5 +11,5 @@ connection.run_query(
 )
 result = connection.try_query(f"""
     WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r)
-    SELECT c::int FROM (SELECT code c FROM r JOIN d ON id = n LIMIT 3) s {"" if IS_CONTROL else "LIMIT 1000"}""")
+    SELECT code::int * {"1" if IS_CONTROL else "generate_series(1, 1)"} FROM r JOIN d ON id = n LIMIT 3""")
 exit_with_verdict([] if result == [("1",), ("2",), ("3",)] else [f"the query gives {result}"])
