@@ -32,4 +32,4 @@ checks before each batch instead. An aborted `ALTER PUBLICATION ... ADD` of such
 **Limit.** A new row is missed if the OID counter has wrapped around since an earlier invisible row, and that row is vacuumed between the same two checks.
 
 **Tests.** `no_row_is_wrong_after_another_published_object_has_briefly_changed_its_filter` and `the_slot_keeps_the_trace_of_a_brief_row_filter_until_a_check` in
-`crates/tidemark/tests/sources/reverted_changes.rs`. Both fail on a06c800f, and pass on PostgreSQL 15 and 18. The first replaces a test that had to flush the statistics.
+`crates/tidemark/tests/sources/reverted_changes.rs`. Both fail on a06c800f, and pass on PostgreSQL 15 and 18. The second also fails without the limit on confirmations, and without the OID. The first replaces a test that had to flush the statistics.

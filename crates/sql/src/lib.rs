@@ -28,7 +28,9 @@ mod parser;
 pub mod plan;
 mod system;
 
-pub use binder::{append_view_changes, bind, bind_as_of, collect_read_set, is_widening, list_upgrade_operations};
+pub use binder::{
+    append_view_changes, bind, bind_as_of, collect_read_set, is_widening, is_wider_type, list_upgrade_operations,
+};
 pub use logical::gate::gate_subqueries;
 pub use parser::parse;
 pub use plan::{BindContext, BoundStatement, Plan};

@@ -4,25 +4,31 @@
 //! self-signed with `CA:TRUE`, or with the host only in the common name. And it ignores the validity and the constraints of a root.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio_rustls::rustls::CertificateError;
+use tokio_rustls::rustls::{CertificateError, OtherError};
 use x509_cert::TbsCertificate;
 use x509_cert::certificate::Version;
-use x509_cert::der::asn1::AnyRef;
+use x509_cert::der::asn1::{AnyRef, BitStringRef};
 use x509_cert::der::oid::db::{rfc4519, rfc5280};
 use x509_cert::der::oid::{AssociatedOid, ObjectIdentifier};
 use x509_cert::der::{Decode, Reader, SliceReader};
+use x509_cert::ext::pkix::constraints::name::GeneralSubtrees;
 use x509_cert::ext::pkix::name::GeneralName;
-use x509_cert::ext::pkix::{BasicConstraints, ExtendedKeyUsage, KeyUsage, SubjectAltName};
+use x509_cert::ext::pkix::{BasicConstraints, ExtendedKeyUsage, KeyUsage, NameConstraints, SubjectAltName};
 use x509_cert::spki::SubjectPublicKeyInfoOwned;
 
 use super::signatures::{is_same_identifier, is_valid_signature, list_algorithms};
 
 /// The search for a chain verifies at most this many signatures, which also bounds its length.
 const MAX_SIGNATURE_COUNT: usize = 64;
+const NETSCAPE_CERTIFICATE_TYPE: ObjectIdentifier = ObjectIdentifier::new_unwrap("2.16.840.1.113730.1.1");
+/// In the first byte of that extension.
+const NETSCAPE_SERVER_BIT: u8 = 0x40;
 /// The extensions that may be critical. Like OpenSSL by default, nothing here requires a policy or reads a revocation list.
-const KNOWN_EXTENSIONS: [ObjectIdentifier; 10] = [
+const KNOWN_EXTENSIONS: [ObjectIdentifier; 11] = [
+    NETSCAPE_CERTIFICATE_TYPE,
     rfc5280::ID_CE_BASIC_CONSTRAINTS,
     rfc5280::ID_CE_KEY_USAGE,
     rfc5280::ID_CE_EXT_KEY_USAGE,
@@ -36,6 +42,10 @@ const KNOWN_EXTENSIONS: [ObjectIdentifier; 10] = [
 ];
 
 type CertificateResult<T> = Result<T, CertificateError>;
+
+fn build_certificate_error(message: String) -> CertificateError {
+    CertificateError::Other(OtherError(Arc::new(std::io::Error::other(message))))
+}
 
 #[derive(Debug, PartialEq)]
 pub struct Certificate {
@@ -79,12 +89,60 @@ impl Certificate {
         self.get_fields().subject == self.get_fields().issuer
     }
 
-    fn is_signed_by(&self, issuer: &Self) -> bool {
-        let (identifier, mut algorithms) = (&self.parsed.signature_algorithm, list_algorithms());
+    /// Fails if no algorithm of [`list_algorithms`] could tell.
+    fn is_signed_by(&self, issuer: &Self) -> CertificateResult<bool> {
+        let (identifier, key, mut algorithms) =
+            (&self.parsed.signature_algorithm, issuer.get_public_key(), list_algorithms());
+        let is_key_known =
+            algorithms.iter().any(|algorithm| is_same_identifier(&key.algorithm, algorithm.public_key_alg_id()));
         algorithms.retain(|algorithm| is_same_identifier(identifier, algorithm.signature_alg_id()));
-        let is_valid =
-            |signature| is_valid_signature(&algorithms, issuer.get_public_key(), &self.signed_bytes, signature);
-        *identifier == self.get_fields().signature && self.parsed.signature.as_bytes().is_some_and(is_valid)
+        if algorithms.is_empty() || !is_key_known {
+            let (signature, key) = (identifier.oid, key.algorithm.oid);
+            let message = format!(
+                "the signature algorithm {signature} with the key algorithm {key} and their parameters is not supported"
+            );
+            return Err(build_certificate_error(message));
+        }
+        let is_valid = |signature| is_valid_signature(&algorithms, key, &self.signed_bytes, signature);
+        Ok(*identifier == self.get_fields().signature && self.parsed.signature.as_bytes().is_some_and(is_valid))
+    }
+
+    fn has_other_type_than_server(&self) -> bool {
+        let extensions = self.get_fields().extensions.iter().flatten();
+        extensions.filter(|extension| extension.extn_id == NETSCAPE_CERTIFICATE_TYPE).any(|extension| {
+            let bits = BitStringRef::from_der(extension.extn_value.as_bytes());
+            !bits.is_ok_and(|bits| bits.raw_bytes().first().is_some_and(|byte| byte & NETSCAPE_SERVER_BIT != 0))
+        })
+    }
+
+    fn list_common_names(&self) -> impl Iterator<Item = &[u8]> {
+        let attributes = self.get_fields().subject.0.iter().flat_map(|name| name.0.iter());
+        attributes.filter(|attribute| attribute.oid == rfc4519::COMMON_NAME).map(|attribute| attribute.value.value())
+    }
+
+    /// Checks that its constraints on DNS names allow the common names of `server`. They apply only to a name that can be that of a
+    /// host, in a certificate without an alternative DNS name.
+    fn check_common_names(&self, server: &Self) -> CertificateResult<()> {
+        let Some(constraints) = self.find_extension::<NameConstraints>()? else { return Ok(()) };
+        let mut names = server.find_extension::<SubjectAltName>()?.into_iter().flat_map(|names| names.0);
+        if names.any(|name| matches!(name, GeneralName::DnsName(_))) {
+            return Ok(());
+        }
+        let list_domains = |subtrees: Option<GeneralSubtrees>| {
+            Vec::from_iter(subtrees.into_iter().flatten().filter_map(|subtree| match subtree.base {
+                GeneralName::DnsName(domain) => Some(domain.to_string()),
+                _ => None,
+            }))
+        };
+        let [permitted, excluded] = [constraints.permitted_subtrees, constraints.excluded_subtrees].map(list_domains);
+        for name in server.list_common_names().map(String::from_utf8_lossy).filter(|name| is_qualified_host_name(name))
+        {
+            let is_in_any = |domains: &[String]| domains.iter().any(|domain| is_in_domain(&name, domain));
+            if is_in_any(&excluded) || !(permitted.is_empty() || is_in_any(&permitted)) {
+                return Err(build_certificate_error(format!("the common name {name} violates a name constraint")));
+            }
+        }
+        Ok(())
     }
 
     /// Checks what every certificate of a chain needs. `now` counts from 1970.
@@ -122,7 +180,8 @@ impl Certificate {
         };
         (is_authority && usage.is_none_or(|usage| usage.key_cert_sign()))
             .then_some(())
-            .ok_or(CertificateError::InvalidPurpose)
+            .ok_or(CertificateError::InvalidPurpose)?;
+        self.check_common_names(chain[0])
     }
 
     /// Returns a chain from this certificate of a server to a self-signed one among `trusted`, through those and `intermediates`.
@@ -135,7 +194,7 @@ impl Certificate {
         self.check_validity(now)?;
         let may_serve =
             |usage: KeyUsage| usage.digital_signature() || usage.key_encipherment() || usage.key_agreement();
-        if !self.find_extension()?.is_none_or(may_serve) {
+        if !self.find_extension()?.is_none_or(may_serve) || self.has_other_type_than_server() {
             return Err(CertificateError::InvalidPurpose);
         }
         let mut search = ChainSearch { intermediates, trusted, now, chain: vec![self], signature_count: 0 };
@@ -158,10 +217,24 @@ impl Certificate {
                 _ => {}
             }
         }
-        let mut attributes = self.get_fields().subject.0.iter().flat_map(|name| name.0.iter());
-        let common_name = attributes.find(|attribute| attribute.oid == rfc4519::COMMON_NAME);
-        Ok(!has_name_of_kind && common_name.is_some_and(|attribute| matches_pattern(attribute.value.value(), host)))
+        Ok(!has_name_of_kind && self.list_common_names().next().is_some_and(|name| matches_pattern(name, host)))
     }
+}
+
+/// Returns whether `name` has at least two labels, and all are valid.
+fn is_qualified_host_name(name: &str) -> bool {
+    let is_label = |label: &str| {
+        let has_valid_ends = !label.is_empty() && !label.starts_with('-') && !label.ends_with('-');
+        has_valid_ends && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+    };
+    name.contains('.') && name.split('.').all(is_label)
+}
+
+/// A `domain` with a leading dot has only its subdomains, and an empty one all names.
+fn is_in_domain(name: &str, domain: &str) -> bool {
+    name.to_ascii_lowercase().strip_suffix(&domain.to_ascii_lowercase()).is_some_and(|prefix| {
+        prefix.is_empty() || prefix.ends_with('.') || domain.is_empty() || domain.starts_with('.')
+    })
 }
 
 /// A leading `*` in `pattern` stands for exactly one label.
@@ -202,11 +275,12 @@ impl ChainSearch<'_> {
                 continue;
             }
             self.signature_count += 1;
-            if !last.is_signed_by(issuer) {
+            let is_signed = last.is_signed_by(issuer);
+            if matches!(is_signed, Ok(false)) {
                 continue;
             }
-            result = issuer
-                .check_validity(self.now)
+            result = is_signed
+                .and_then(|_| issuer.check_validity(self.now))
                 .and_then(|()| issuer.check_authority(&self.chain, self.is_root(issuer)));
             if result.is_ok() {
                 self.chain.push(issuer);

@@ -106,21 +106,6 @@ pub fn find_scalar_type((oid, modifier): UpstreamType) -> Option<ScalarType> {
     })
 }
 
-/// Returns whether a column of the type `wide` can follow one of `narrow`. The rows of earlier times must keep their encoding, but not
-/// their text, because a rewrite upstream brings a snapshot.
-fn is_wider_type(narrow: ScalarType, wide: ScalarType) -> bool {
-    use ScalarType::{Array, Char, Interval, QualifiedInterval, Text, Varchar};
-    match (narrow, wide) {
-        (Char(_), Char(None) | Varchar(None) | Text) | (QualifiedInterval(_), Interval) => true,
-        (Char(Some(length)), Char(Some(new_length)) | Varchar(Some(new_length))) => length <= new_length,
-        (Array(_), Array(_)) => narrow
-            .get_element_type()
-            .zip(wide.get_element_type())
-            .is_some_and(|(narrow, wide)| is_wider_type(narrow, wide)),
-        _ => tidemark_sql::is_widening(narrow, wide),
-    }
-}
-
 /// Returns whether the stored values of `old` print without their trailing spaces as `new`. Only the length restores those.
 fn loses_padding(old: ScalarType, new: ScalarType) -> bool {
     let [old, new] = [old, new].map(|scalar_type| scalar_type.get_element_type().unwrap_or(scalar_type));
@@ -335,7 +320,7 @@ impl TableDescription {
                 }
                 _ => new_type,
             };
-            if !is_wider_type(*old_type, new_type) {
+            if !tidemark_sql::is_wider_type(*old_type, new_type) {
                 return Err(report(format!("column \"{name}\" has changed from {old_type} to {new_type}")));
             }
             table.columns[index].scalar_type = new_type;

@@ -10,32 +10,43 @@ use x509_cert::spki::{AlgorithmIdentifierOwned, SubjectPublicKeyInfoOwned};
 
 pub type Algorithm = &'static dyn SignatureVerificationAlgorithm;
 
-/// ECDSA on P-521, which `ring` lacks.
+/// A curve and a hash of ECDSA that `ring` lacks together.
 #[derive(Debug)]
-struct P521Algorithm(&'static digest::Algorithm, AlgorithmIdentifier);
+struct EcdsaAlgorithm(AlgorithmIdentifier, &'static digest::Algorithm, AlgorithmIdentifier);
 
-static P521_ALGORITHMS: [P521Algorithm; 3] = [
-    P521Algorithm(&digest::SHA512, alg_id::ECDSA_SHA512),
-    P521Algorithm(&digest::SHA384, alg_id::ECDSA_SHA384),
-    P521Algorithm(&digest::SHA256, alg_id::ECDSA_SHA256),
+static ECDSA_ALGORITHMS: [EcdsaAlgorithm; 5] = [
+    EcdsaAlgorithm(alg_id::ECDSA_P521, &digest::SHA512, alg_id::ECDSA_SHA512),
+    EcdsaAlgorithm(alg_id::ECDSA_P521, &digest::SHA384, alg_id::ECDSA_SHA384),
+    EcdsaAlgorithm(alg_id::ECDSA_P521, &digest::SHA256, alg_id::ECDSA_SHA256),
+    EcdsaAlgorithm(alg_id::ECDSA_P384, &digest::SHA512, alg_id::ECDSA_SHA512),
+    EcdsaAlgorithm(alg_id::ECDSA_P256, &digest::SHA512, alg_id::ECDSA_SHA512),
 ];
 
-impl SignatureVerificationAlgorithm for P521Algorithm {
+impl SignatureVerificationAlgorithm for EcdsaAlgorithm {
     fn verify_signature(&self, public_key: &[u8], message: &[u8], signature: &[u8]) -> Result<(), InvalidSignature> {
-        let key = p521::ecdsa::VerifyingKey::from_sec1_bytes(public_key).map_err(|_| InvalidSignature)?;
-        let signature = p521::ecdsa::Signature::from_der(signature).map_err(|_| InvalidSignature)?;
-        // The crate pads only a hash of at least half the size of the field.
-        let (hash, mut padded_hash) = (digest::digest(self.0, message), [0; digest::SHA512_OUTPUT_LEN]);
+        // The crates pad only a hash of at least half the size of the field. The smaller curves have only SHA-512.
+        let (hash, mut padded_hash) = (digest::digest(self.1, message), [0; digest::SHA512_OUTPUT_LEN]);
         padded_hash[digest::SHA512_OUTPUT_LEN - hash.as_ref().len()..].copy_from_slice(hash.as_ref());
-        key.verify_prehash(&padded_hash, &signature).map_err(|_| InvalidSignature)
+        macro_rules! verify_on_curve {
+            ($curve:ident) => {
+                $curve::ecdsa::VerifyingKey::from_sec1_bytes(public_key)
+                    .and_then(|key| key.verify_prehash(&padded_hash, &$curve::ecdsa::Signature::from_der(signature)?))
+            };
+        }
+        let result = match self.0 {
+            curve if curve == alg_id::ECDSA_P256 => verify_on_curve!(p256),
+            curve if curve == alg_id::ECDSA_P384 => verify_on_curve!(p384),
+            _ => verify_on_curve!(p521),
+        };
+        result.map_err(|_| InvalidSignature)
     }
 
     fn public_key_alg_id(&self) -> AlgorithmIdentifier {
-        alg_id::ECDSA_P521
+        self.0
     }
 
     fn signature_alg_id(&self) -> AlgorithmIdentifier {
-        self.1
+        self.2
     }
 }
 
@@ -43,17 +54,18 @@ impl SignatureVerificationAlgorithm for P521Algorithm {
 pub fn list_schemes() -> Vec<(SignatureScheme, Vec<Algorithm>)> {
     let mapping = create_crypto_provider().signature_verification_algorithms.mapping;
     let mut schemes = Vec::from_iter(mapping.iter().map(|(scheme, algorithms)| (*scheme, algorithms.to_vec())));
-    schemes.push((SignatureScheme::ECDSA_NISTP521_SHA512, vec![&P521_ALGORITHMS[0]]));
+    schemes.push((SignatureScheme::ECDSA_NISTP521_SHA512, vec![&ECDSA_ALGORITHMS[0]]));
     for (_, algorithms) in &mut schemes {
         let identifier = algorithms[0].signature_alg_id();
-        algorithms.extend(P521_ALGORITHMS.iter().filter(|other| other.1 == identifier).map(|other| other as Algorithm));
+        algorithms
+            .extend(ECDSA_ALGORITHMS.iter().filter(|other| other.2 == identifier).map(|other| other as Algorithm));
     }
     schemes
 }
 
 /// Lists the algorithms with which a certificate may be signed.
 pub fn list_algorithms() -> Vec<Algorithm> {
-    let own_algorithms = P521_ALGORITHMS.iter().map(|algorithm| algorithm as Algorithm);
+    let own_algorithms = ECDSA_ALGORITHMS.iter().map(|algorithm| algorithm as Algorithm);
     create_crypto_provider().signature_verification_algorithms.all.iter().copied().chain(own_algorithms).collect()
 }
 

@@ -76,7 +76,7 @@ use tidemark_catalog::{Catalog, CatalogReadSet};
 use tidemark_expr::{CastContext, LocalId, RelationExpr, ScalarExpr};
 use tidemark_repr::{CollectionId, Column, ScalarType, SqlError, SqlResult, SqlState};
 pub use upgrade::list_upgrade_operations;
-pub use widening::is_widening;
+pub use widening::{is_widening, is_wider_type};
 
 use crate::ast::{StatementKind, Step, WindowSpec};
 use crate::limits::{MAX_COPIED_NODE_COUNT, MAX_RELATION_COUNT, build_limit_error};

@@ -6,6 +6,7 @@ use super::*;
 use crate::common::query_error;
 
 const P256: &str = "-newkey ec -pkeyopt ec_paramgen_curve:P-256";
+const P384: &str = "-newkey ec -pkeyopt ec_paramgen_curve:P-384";
 const P521: &str = "-newkey ec -pkeyopt ec_paramgen_curve:P-521";
 const ADDRESS: &str = "subjectAltName=IP:127.0.0.1";
 const AUTHORITY: &str = "basicConstraints=critical,CA:TRUE";
@@ -13,7 +14,7 @@ const AUTHORITY: &str = "basicConstraints=critical,CA:TRUE";
 /// The name, the issuer, the options for the key, the days of validity and the extensions of a certificate.
 type Definition = (&'static str, &'static str, &'static str, i32, &'static [&'static str]);
 
-const AUTHORITIES: [Definition; 10] = [
+const AUTHORITIES: [Definition; 14] = [
     ("root", "root", P256, 9, &[AUTHORITY]),
     ("p521_root", "p521_root", P521, 9, &[AUTHORITY]),
     ("version_1_root", "version_1_root", P256, 9, &[]),
@@ -24,10 +25,15 @@ const AUTHORITIES: [Definition; 10] = [
     ("false_intermediate", "root", P256, 9, &[]),
     ("permitting", "root", P256, 9, &[AUTHORITY, "nameConstraints=critical,permitted;IP:127.0.0.0/255.0.0.0"]),
     ("excluding", "root", P256, 9, &[AUTHORITY, "nameConstraints=critical,permitted;IP:10.0.0.0/255.0.0.0"]),
+    ("p384_root", "p384_root", P384, 9, &[AUTHORITY]),
+    // The common name of the servers has the form of a DNS name.
+    ("own_domain", "root", P256, 9, &[AUTHORITY, "nameConstraints=critical,permitted;DNS:0.1"]),
+    ("other_domain", "root", P256, 9, &[AUTHORITY, "nameConstraints=critical,permitted;DNS:7.0.0.1"]),
+    ("excluded_domain", "root", P256, 9, &[AUTHORITY, "nameConstraints=critical,excluded;DNS:.0.1"]),
 ];
 
 /// The certificates of servers, each with the trusted one and whether `verify-full` accepts it. All have the host as their common name.
-const SERVERS: [(Definition, &str, bool); 24] = [
+const SERVERS: [(Definition, &str, bool); 31] = [
     (("valid", "root", P256, 9, &[ADDRESS]), "root", true),
     (("version_1", "root", "-newkey rsa:2048", 9, &[]), "root", true),
     (("self_signed", "self_signed", P256, 9, &[AUTHORITY]), "self_signed", true),
@@ -52,6 +58,13 @@ const SERVERS: [(Definition, &str, bool); 24] = [
     (("p521_with_tls_12", "p521_root", P521, 9, &[ADDRESS]), "p521_root", true),
     (("p521_exchange", "root", P256, 9, &[ADDRESS]), "root", true),
     (("p521_exchange_with_tls_12", "root", P256, 9, &[ADDRESS]), "root", true),
+    (("p256_sha512", "root", P256, 9, &[ADDRESS]), "root", true),
+    (("p384_sha512", "p384_root", P256, 9, &[ADDRESS]), "p384_root", true),
+    (("server_type", "root", P256, 9, &[ADDRESS, "nsCertType=critical,server"]), "root", true),
+    (("client_type", "root", P256, 9, &[ADDRESS, "nsCertType=client"]), "root", false),
+    (("in_own_domain", "own_domain", P256, 9, &[ADDRESS]), "root", true),
+    (("in_other_domain", "other_domain", P256, 9, &[ADDRESS]), "root", false),
+    (("in_excluded_domain", "excluded_domain", P256, 9, &[ADDRESS]), "root", false),
 ];
 
 fn create_certificate(directory: &Path, (name, issuer, key_options, days, extensions): Definition, common_name: &str) {
@@ -62,9 +75,10 @@ fn create_certificate(directory: &Path, (name, issuer, key_options, days, extens
         format!("-CA {issuer}.crt -CAkey {issuer}.key -CAcreateserial")
     };
     let extension_option = if extensions.is_empty() { "" } else { "-extfile extensions" };
+    let digest_option = if name.ends_with("sha512") { "-sha512" } else { "" };
     for arguments in [
         format!("req -new -nodes {key_options} -keyout {name}.key -out request -subj /CN={common_name}"),
-        format!("x509 -req -in request {signer} -days {days} {extension_option} -out {name}.crt"),
+        format!("x509 -req -in request {signer} -days {days} {extension_option} {digest_option} -out {name}.crt"),
     ] {
         let output = std::process::Command::new("openssl")
             .args(arguments.split_whitespace())

@@ -375,16 +375,33 @@ async fn the_slot_keeps_the_trace_of_a_brief_row_filter_until_a_check() {
     let upstream = fixture.upstream.connect().await;
     let hidden_update = "ALTER PUBLICATION feed ADD TABLE low WHERE (id > 5); UPDATE low SET weight = weight + 1;
         ALTER PUBLICATION feed DROP TABLE low";
-    for _ in 0..2 {
-        // After this read, the next periodic check is a second away. The slot could release the deleted row before that.
-        fixture.check_change("", "TABLE low").await;
+    // Its snapshot keeps the deleted row after the slot has released it.
+    let reader = fixture.upstream.connect().await;
+    query_rows(&reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+    // After this read, the next periodic check is a second away.
+    fixture.check_change("", "TABLE low").await;
+    // The message ends a batch. A change of a table would also cause a check, through its `Relation` message.
+    let sql = format!("{hidden_update}; SELECT pg_logical_emit_message(true, 'other', ''), xid(pg_current_xact_id())");
+    let row = query_rows(&upstream, &sql).await.remove(0);
+    let (position, id) = row.split_once('|').unwrap();
+    wait_until_rows(
+    assert!(fixture.count_table_snapshots().await > 2.0, "the slot has passed {position} before a check");
+        &format!("SELECT bool_and(confirmed_flush_lsn > '{position}') FROM pg_replication_slots"),
+        &["t"],
+    )
+    .await;
+    assert_eq!(fixture.count_table_snapshots().await, 3.0);
+    fixture.check_change("", "TABLE low").await;
+    let is_released =
+        format!("CHECKPOINT; SELECT bool_and(age(catalog_xmin) < age('{id}'::xid)) FROM pg_replication_slots");
+    wait_until_rows(&upstream, &format!("UPDATE docks SET load = 2; COMMIT; {is_released}"), &["t"]).await;
+    // The number of deleted rows stays the same.
+    let replace_row = async {
+        query_rows(&reader, "COMMIT").await;
+        query_rows(&upstream, "VACUUM (INDEX_CLEANUP on) pg_publication_rel").await;
         query_rows(&upstream, hidden_update).await;
-        for _ in 0..2 {
-            query_rows(&upstream, "CHECKPOINT; UPDATE docks SET load = load + 1").await;
-            tokio::time::sleep(std::time::Duration::from_millis(350)).await;
-        }
-        fixture.commit_during_outage(&["VACUUM pg_publication_rel"]).await;
-    }
+    };
+    fixture.run_while_paused(replace_row).await;
     fixture.check_change("", "TABLE low").await;
 }
 
