@@ -406,6 +406,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1100: a returning ingest worker panics if its checkpoint has a dropped table](bugs/C1100-dropped-table-crashes-replay.md)
 - [C1121: with `real_time_recency`, a quoted literal fails after an upstream widening](bugs/C1121-quoted-literal-fails-after-widening.md)
 - [C1122: a longer `char` or a more precise `interval` stops a source if a materialized view selects it](bugs/C1122-view-of-wider-char-stops-source.md)
+- [C1123: a source refuses signature algorithms that libpq accepts](bugs/C1123-signature-algorithms-are-refused.md)
 - [C1125: the drop of a former input view during a `REVOKE` on its table denies history for good](bugs/C1125-dropped-view-makes-revoke-permanent.md)
 - [C1146: Tidemark accepts forms whose dump PostgreSQL 15 refuses](bugs/C1146-dump-has-forms-that-postgresql-refuses.md)
 - [C1170: the first snapshot of a source scans each of its empty tables](bugs/C1170-first-snapshot-scans-empty-tables.md)
@@ -729,6 +730,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [X837: After `ADD PRIMARY KEY` and a rename, a `REVOKE` no longer covers the history of another role's view](bugs/X837-rename-after-added-key-bypasses-revoke.md)
 - [X916: after `ADD PRIMARY KEY`, dropping the table undoes a `REVOKE` for the history of another role's view](bugs/X916-drop-after-added-key-undoes-revoke.md)
 - [X1052: after an eviction, a role reads a replaced definition at a time when it lacked access](bugs/X1052-evicted-revocation-exposes-replaced-definition.md)
+- [X1124: a source accepts two certificates that libpq refuses](bugs/X1124-client-certificate-is-accepted.md)
 - [X1127: a role that is removed from the `grants` of a `live_view` keeps its access](bugs/X1127-dbt-live-view-keeps-grants.md)
 - [The available memory of a cgroup is overestimated](bugs/cgroup-memory-is-overestimated.md)
 - [An unreadable log entry gives a result that openraft forbids](bugs/empty-read-violates-raft-contract.md)

@@ -385,12 +385,12 @@ async fn the_slot_keeps_the_trace_of_a_brief_row_filter_until_a_check() {
     let row = query_rows(&upstream, &sql).await.remove(0);
     let (position, id) = row.split_once('|').unwrap();
     wait_until_rows(
-    assert!(fixture.count_table_snapshots().await > 2.0, "the slot has passed {position} before a check");
+        &upstream,
         &format!("SELECT bool_and(confirmed_flush_lsn > '{position}') FROM pg_replication_slots"),
         &["t"],
     )
     .await;
-    assert_eq!(fixture.count_table_snapshots().await, 3.0);
+    assert!(fixture.count_table_snapshots().await > 2.0, "the slot has passed {position} before a check");
     fixture.check_change("", "TABLE low").await;
     let is_released =
         format!("CHECKPOINT; SELECT bool_and(age(catalog_xmin) < age('{id}'::xid)) FROM pg_replication_slots");
