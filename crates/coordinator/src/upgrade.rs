@@ -102,13 +102,27 @@ pub(crate) fn check_stored_views(
     {
         return;
     }
-    if let Some(operation) = list_operations(catalog, true).first() {
+    if let Some(operation) =
+        list_operations(catalog, true).iter().find(|operation| changes_definition(catalog, operation))
+    {
         let stored = match operation {
             CatalogOp::RebindView { id, .. } | CatalogOp::RebindPlainView { id, .. } => catalog.get_item(*id),
             _ => None,
         };
         panic!("binding a stored definition again gives {operation:?}, but it is {stored:?}");
     }
+}
+
+/// Returns false if `operation` only gives a plan another time zone where it uses none. A repeated `CREATE OR REPLACE` with
+/// another `TIME ZONE` stores that zone, and keeps such a plan.
+fn changes_definition(catalog: &Catalog, operation: &CatalogOp) -> bool {
+    let CatalogOp::RebindView { id, view } = operation else { return true };
+    let reset_zones = |view: &MaterializedView| {
+        let mut view = view.clone();
+        view.plan.reset_unused_time_zones(false);
+        view
+    };
+    catalog.get_item(*id).and_then(|item| item.as_materialized_view()).map(reset_zones) != Some(reset_zones(view))
 }
 
 /// Returns whether the last build did not store `PASSWORD NULL`, or can have taken its passwords unasked from one that did not.

@@ -75,8 +75,15 @@ impl Session {
                         [&earlier, current].map(|catalog| catalog.get_item(id).map(|item| item.revision.defined_at));
                     old.max(new) <= Some(timestamp)
                 };
+                // A plan that only selects columns of a table relies on no constraint that the earlier rows can lack.
+                let is_projection = |plan: &Compiled| plan.get_row_source().is_table_projection;
+                let needs_later_columns = || {
+                    is_projection(&compiled)
+                        && self.resolve_plan(prepared, &earlier).is_err()
+                        && self.resolve_plan(prepared, current).is_ok_and(|later| is_projection(&later))
+                };
                 if change.is_none()
-                    && compiled.read_set.list_definitions().all(has_same_definition)
+                    && (compiled.read_set.list_definitions().all(has_same_definition) || needs_later_columns())
                     && resolve_current_plan().is_ok_and(|later| !plan.with_snapshot || has_same_columns(later))
                     && self.connection.run_interruptibly(|| query.has_same_rows(current))??
                 {

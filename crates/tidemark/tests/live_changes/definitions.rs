@@ -207,3 +207,18 @@ async fn a_string_that_runs_again_runs_the_steps_that_it_has_gained() {
     }
     assert_eq!(query_rows(&first, "TABLE copied").await, ["1|1"]);
 }
+
+#[tokio::test]
+async fn the_check_of_stored_views_ignores_an_unused_time_zone() {
+    let topology =
+        ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
+    let cluster = TestCluster::start(&[&topology[..], &["--set=coordinator.check-stored-views"]].concat());
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE docks (name text); SET statement_timeout = '20s'").await;
+    for zone in ["UTC", "Asia/Tokyo"] {
+        let view = format!("MATERIALIZED VIEW names WITH (TIME ZONE '{zone}') AS SELECT upper(name) FROM docks");
+        query_rows(&client, &format!("CREATE OR REPLACE {view}")).await;
+    }
+    query_rows(&client, "INSERT INTO docks VALUES ('north')").await;
+    assert_eq!(query_rows(&client, "TABLE names").await, ["NORTH"]);
+}

@@ -126,6 +126,24 @@ async fn a_resume_across_an_added_column_delivers_every_change() {
 }
 
 #[tokio::test]
+async fn a_described_resume_of_a_table_passes_an_added_column_that_becomes_not_null() {
+    let (_cluster, client) =
+        start_with_statements(&["CREATE TABLE parcels (id int) WITH (RETAIN HISTORY FOR '1h')"]).await;
+    let position = commit_write(&client, "INSERT INTO parcels VALUES (1)").await;
+    query_rows(&client, "INSERT INTO parcels VALUES (2)").await;
+    query_rows(&client, "ALTER TABLE parcels ADD dock int").await;
+    query_rows(&client, "UPDATE parcels SET dock = 7").await;
+    let migrated = commit_write(&client, "ALTER TABLE parcels ALTER dock SET NOT NULL").await;
+    let sql = format!("SUBSCRIBE parcels WITH (SNAPSHOT = false) AS OF $1 UP TO {migrated} + 1");
+    let statement = client.prepare_typed(&sql, &[tokio_postgres::types::Type::INT8]).await.unwrap();
+    let rows = client.query(&statement, &[&position]).await.unwrap();
+    let mut changes: Vec<(i32, Option<i32>, i64)> =
+        rows.iter().map(|row| (row.get("id"), row.get("dock"), row.get("mz_diff"))).collect();
+    changes.sort();
+    assert_eq!(changes, [(1, None, -1), (1, Some(7), 1), (2, None, -1), (2, None, 1), (2, Some(7), 1)]);
+}
+
+#[tokio::test]
 async fn no_time_during_a_restore_is_readable_in_that_deployment_or_a_later_one() {
     let schema = "CREATE TABLE parcels (id int) WITH (RETAIN HISTORY FOR '1h'); INSERT INTO parcels VALUES (1), (2)";
     let (mut source, _) = start_with_statements(&[schema]).await;
