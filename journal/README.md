@@ -409,6 +409,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1123: a source refuses signature algorithms that libpq accepts](bugs/C1123-signature-algorithms-are-refused.md)
 - [C1125: the drop of a former input view during a `REVOKE` on its table denies history for good](bugs/C1125-dropped-view-makes-revoke-permanent.md)
 - [C1146: Tidemark accepts forms whose dump PostgreSQL 15 refuses](bugs/C1146-dump-has-forms-that-postgresql-refuses.md)
+- [C1161: `--check-stored-views` stops the coordinators after a repeated definition with another time zone](bugs/C1161-check-of-stored-views-has-false-alarm.md)
 - [C1170: the first snapshot of a source scans each of its empty tables](bugs/C1170-first-snapshot-scans-empty-tables.md)
 - [C1171: a read with `real_time_recency` gives 72000 after its frontend was cut off](bugs/C1171-recency-wait-fails-with-72000.md)
 - [C1210: a table that is dropped right after a bulk write stays on a follower's disk](bugs/C1210-table-dropped-during-bulk-write-stays-on-disk.md)
