@@ -198,10 +198,10 @@ impl Dataflow {
         }
         let _scopes = (self.memory.enter(), BlockCacheScope::enter());
         (self.step.timestamp, self.pending_input.0) = (timestamp, source_index);
-        let consumers = &mut self.inputs[source_index];
+        let (consumers, limits) = (&mut self.inputs[source_index], self.step.limits.clone());
         let mut output = Output { consumers, nodes: &mut self.nodes, first_node_index: 0, step: &mut self.step };
         output.emit_errors(errors)?;
-        push_rows(&mut self.pending_input.1, &mut output)
+        limits.guard_evaluation(|| push_rows(&mut self.pending_input.1, &mut output))
     }
 
     fn emit_pending_input(&mut self) -> SqlResult<()> {
@@ -217,9 +217,10 @@ impl Dataflow {
         let _scope = BlockCacheScope::enter();
         self.emit_pending_input()?;
         self.step.timestamp = timestamp;
-        let (node_count, consumers) = (self.nodes.len(), &mut Consumers::new(0));
+        let (node_count, consumers, limits) = (self.nodes.len(), &mut Consumers::new(0), self.step.limits.clone());
         let mut output = Output { consumers, nodes: &mut self.nodes, first_node_index: 0, step: &mut self.step };
-        self.memory.charge_allocations(|| (0..node_count).try_for_each(|node_index| output.flush_node(node_index)))?;
+        let flush_nodes = || (0..node_count).try_for_each(|node_index| output.flush_node(node_index));
+        self.memory.charge_allocations(|| limits.guard_evaluation(flush_nodes))?;
         self.step.limits.check_usage(self.get_state_bytes())?;
         let mut errors = std::mem::take(&mut self.step.errors).into_iter().collect();
         tidemark_repr::consolidate(&mut errors);

@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 use tidemark_columnar::{Column, ColumnBatch};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::limits::RowCount;
-use tidemark_repr::memory::{MemoryAccount, MemoryClass, MemoryPool, SMALL_RESERVATION_BYTES};
+use tidemark_repr::memory::{MemoryAccount, MemoryClass, MemoryPool, SMALL_RESERVATION_BYTES, run_within_memory};
 use tidemark_repr::work::{charge_rows, charge_work, estimate_row_work};
 use tidemark_repr::{
     Datum, Datums, Diff, Row, RowBatch, RowBatchBuilder, RowRef, SqlError, SqlResult, SqlState, Timestamp, WorkingSet,
@@ -54,6 +54,16 @@ impl Limits {
     /// Returns the limits of a query or of the build of a view.
     pub fn new(memory_limit_bytes: usize) -> Self {
         Self { memory_limit_bytes, exempt_bytes: SMALL_RESERVATION_BYTES, memory_class: MemoryClass::Query }
+    }
+
+    /// Runs `evaluate`, which also fails with 53200 if its intermediate values do not fit the node. Limits that exempt
+    /// every size leave that to the guard of the caller.
+    #[inline]
+    pub(crate) fn guard_evaluation<T>(&self, evaluate: impl FnOnce() -> SqlResult<T>) -> SqlResult<T> {
+        if self.exempt_bytes == usize::MAX {
+            return evaluate();
+        }
+        run_within_memory(self.memory_class.max(MemoryClass::Serving), evaluate)?
     }
 
     /// Fails if `used_bytes` exceeds the limit.

@@ -11,7 +11,7 @@ use tidemark_repr::{
 
 use crate::builtin::arithmetic::narrow_float;
 use crate::builtin::datetime::convert_to_instant;
-use crate::builtin::{build_array, check_value_size, report_invalid_parameter};
+use crate::builtin::{try_build_array, check_value_size, report_invalid_parameter};
 use crate::cost::charge_call;
 use crate::{Function, ScalarExpr};
 
@@ -182,8 +182,7 @@ impl Cast {
             }
             (Datum::Array(elements), Some(from), Some(to)) => {
                 let cast = Self { from, to, ..*self };
-                let elements = elements.iter().map(|element| cast.apply(element, arena));
-                build_array(elements.collect::<SqlResult<Vec<_>>>()?, arena)?
+                try_build_array(elements.iter().map(|element| cast.apply(element, arena)), arena)?
             }
             (Datum::Jsonb(document), ..) => return self.convert_json(document, arena),
             (Datum::Json(text), ..) => return self.convert_json(arena.store_text(&jsonb::normalize(text)?), arena),

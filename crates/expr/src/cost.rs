@@ -4,6 +4,7 @@
 //! twice. One that is slower per byte, is not linear, or builds a larger result charges more as it proceeds.
 
 use tidemark_repr::Datum;
+use tidemark_repr::memory::check_growth;
 use tidemark_repr::work::{Work, charge_work};
 
 /// The work of a call with arguments of fixed size.
@@ -14,11 +15,18 @@ const BYTE_WORK: Work = 2;
 const CHARACTER_WORK: Work = 8;
 /// Converting a wide `numeric` of `n` digits to binary and back takes about `n * n` divided by this.
 const NUMERIC_WORK_DIVISOR: usize = 64;
+/// A copy of smaller arguments needs no check of the node's memory.
+const MIN_CHECKED_BYTES: usize = 1 << 20;
 
-/// Accounts for one call with `arguments`.
+/// Accounts for one call with `arguments`, and checks that the node has memory for a copy of them.
 #[inline]
 pub(crate) fn charge_call(arguments: &[Datum<'_>]) {
-    charge_work(CALL_WORK + BYTE_WORK * arguments.iter().map(measure_argument).sum::<usize>() as Work);
+    let byte_count = arguments.iter().map(measure_argument).sum::<usize>();
+    charge_work(CALL_WORK + BYTE_WORK * byte_count as Work);
+    // The work of a wide number exceeds its size.
+    if byte_count >= MIN_CHECKED_BYTES && !arguments.iter().any(|argument| matches!(argument, Datum::Numeric(_))) {
+        check_growth(byte_count);
+    }
 }
 
 /// Returns the number of bytes whose reading costs as much as using `argument`.

@@ -619,6 +619,7 @@ impl RelationExpr {
         for input in self.list_inputs_mut() {
             input.visit_mut(visitor);
         }
+        tidemark_repr::memory::check_copy_growth();
         visitor(self);
     }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tidemark_protocol::sessions::Signal;
+use tidemark_repr::memory::{MemoryClass, run_within_memory};
 use tidemark_repr::work::{self, Interrupt};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_runtime::timing::CLOSE_TIMEOUT;
@@ -207,15 +208,15 @@ impl Connection {
         SqlError::new(SqlState::CONNECTION_FAILURE, "the client disconnected")
     }
 
-    /// Runs `compute`, and abandons it at the end of a quota if the statement is interrupted. A session thread does not
-    /// check, because nothing may compute that long there.
+    /// Runs `compute`, and abandons it at the end of a quota if the statement is interrupted or its values do not fit the
+    /// node. A session thread does not check, because nothing may compute that long there.
     pub fn run_interruptibly<T>(&self, compute: impl FnOnce() -> T) -> SqlResult<T> {
         if !work::is_supervised() {
             return Ok(compute());
         }
         let deadline = self.deadline.or_else(|| self.statement_timeout.map(|timeout| Instant::now() + timeout));
         let interrupt = Arc::new(StatementInterrupt { handle: self.registration.share_handle(), deadline });
-        let result = work::run_interruptibly(interrupt, compute);
+        let result = run_within_memory(MemoryClass::Serving, || work::run_interruptibly(interrupt, compute))?;
         if result.is_none() {
             check_termination(&self.registration, false)?;
             take_cancel_error(&self.registration)?;

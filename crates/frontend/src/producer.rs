@@ -4,9 +4,11 @@
 //! the cursor and not to the `FETCH` that has started it.
 
 use std::panic::AssertUnwindSafe;
+use std::task::Poll;
 
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
+use tidemark_repr::memory::{MemoryClass, run_within_memory};
 use tidemark_repr::panic_scope::contain_panics;
 use tidemark_repr::{SqlError, SqlResult};
 use tidemark_runtime::pool::{self, Priority, Task, TaskControl};
@@ -24,7 +26,10 @@ pub enum Producer<T> {
 impl<T: Send + 'static> Producer<T> {
     pub fn new(items: impl Stream<Item = SqlResult<T>> + Send + 'static) -> Self {
         let mut items = items.boxed();
-        let items = futures::stream::poll_fn(move |context| contain_panics(|| items.poll_next_unpin(context)));
+        let items = futures::stream::poll_fn(move |context| {
+            let poll = contain_panics(|| run_within_memory(MemoryClass::Serving, || items.poll_next_unpin(context)));
+            poll.unwrap_or_else(|error| Poll::Ready(Some(Err(error))))
+        });
         let report_panic = |_| Err(SqlError::internal("the production of a streamed result has panicked"));
         Self::Idle(AssertUnwindSafe(items).catch_unwind().map(move |item| item.unwrap_or_else(report_panic)).boxed())
     }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use quick_cache::OptionsBuilder;
 use tidemark_repr::SqlResult;
-use tidemark_repr::memory::MemoryPart;
+use tidemark_repr::memory::{MemoryClass, MemoryPart, run_within_memory};
 
 use crate::statement::{Parsed, run_planning};
 
@@ -91,8 +91,8 @@ impl StatementCache {
         if let Some(script) = self.find_script(text) {
             return Ok(script);
         }
-        let (statements, parsed_bytes) = run_planning(|| tidemark_sql::parse(text));
-        let statements = statements?;
+        let (statements, parsed_bytes) = run_planning(|| run_within_memory(MemoryClass::Serving, || tidemark_sql::parse(text)));
+        let statements = statements??;
         let byte_count = text.len() + parsed_bytes + (1 + statements.len()) * OVERHEAD_BYTES;
         let account = (text.len() <= MAX_CACHED_TEXT_BYTES).then(|| {
             let entries = Arc::downgrade(&self.0);

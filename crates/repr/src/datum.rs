@@ -1,11 +1,12 @@
 //! Borrowed SQL values and their total order.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
 use crate::limits::{MAX_EVALUATION_BYTES, check_size};
+use crate::memory::guard::{LARGE_VALUE_BYTES, check_growth};
 use crate::{Interval, Numeric, RowPacker, RowRef, SqlResult, jsonb, key};
 
 /// One SQL value, borrowed from a row or an [`Arena`].
@@ -216,6 +217,10 @@ impl<'a, T: Into<Datum<'a>>> From<Option<T>> for Datum<'a> {
 #[derive(Debug, Default)]
 pub struct Arena {
     chunks: bumpalo::Bump,
+    /// The values of at least [`LARGE_VALUE_BYTES`]. Each would double the size of the next chunk, which a reset keeps.
+    large_values: RefCell<Vec<Vec<u8>>>,
+    /// The size of `large_values`.
+    large_bytes: Cell<usize>,
     /// The size of the current row's values. Unlike that of `chunks`, it does not depend on earlier rows.
     row_bytes: Cell<usize>,
 }
@@ -230,6 +235,9 @@ impl Arena {
     #[inline]
     pub fn reset(&mut self) {
         self.chunks.reset();
+        if self.large_bytes.take() > 0 {
+            self.large_values.get_mut().clear();
+        }
         self.start_row();
     }
 
@@ -252,21 +260,32 @@ impl Arena {
 
     /// Returns the number of bytes that the arena holds.
     pub fn get_allocated_bytes(&self) -> usize {
-        self.chunks.allocated_bytes()
+        self.chunks.allocated_bytes() + self.large_bytes.get()
     }
 
     /// Copies `text` into the arena.
     #[inline]
     pub fn store_text(&self, text: &str) -> &str {
-        self.row_bytes.update(|row_bytes| row_bytes + text.len());
-        self.chunks.alloc_str(text)
+        // SAFETY: the bytes are a copy of `text`.
+        unsafe { str::from_utf8_unchecked(self.store_bytes(text.as_bytes())) }
     }
 
     /// Copies `bytes` into the arena.
     #[inline]
     pub fn store_bytes(&self, bytes: &[u8]) -> &[u8] {
         self.row_bytes.update(|row_bytes| row_bytes + bytes.len());
-        self.chunks.alloc_slice_copy(bytes)
+        if bytes.len() < LARGE_VALUE_BYTES { self.chunks.alloc_slice_copy(bytes) } else { self.store_large_value(bytes) }
+    }
+
+    #[cold]
+    fn store_large_value(&self, bytes: &[u8]) -> &[u8] {
+        check_growth(bytes.len());
+        let copy = bytes.to_vec();
+        let pointer = copy.as_ptr();
+        self.large_values.borrow_mut().push(copy);
+        self.large_bytes.update(|large_bytes| large_bytes + bytes.len());
+        // SAFETY: moving `copy` does not move its buffer, which only a method with `&mut self` changes or frees.
+        unsafe { std::slice::from_raw_parts(pointer, bytes.len()) }
     }
 
     /// Copies `row` into the arena.
@@ -278,7 +297,10 @@ impl Arena {
     /// Builds an array of `elements` in the arena.
     pub fn store_array<'b>(&self, elements: impl IntoIterator<Item = Datum<'b>>) -> Datum<'_> {
         let mut packer = RowPacker::new();
-        packer.extend(elements);
+        for element in elements {
+            packer.push(element);
+            check_growth(packer.as_row().as_bytes().len());
+        }
         Datum::Array(self.store_row(packer.as_row()))
     }
 

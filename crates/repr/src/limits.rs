@@ -2,6 +2,7 @@
 //!
 //! Each check of a size or a depth depends on one row alone, so the retraction of a row fails as its insertion did, and cancels that error.
 
+use crate::memory::check_growth;
 use crate::{Datum, Diff, RowRef, SqlError, SqlResult, SqlState};
 
 /// The greatest size of a value that a function builds.
@@ -32,10 +33,10 @@ fn report_excessive_size(subject: &str, byte_count: usize, limit_bytes: usize) -
     SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
 }
 
-/// Checks the size of a value that a function builds.
+/// Checks the size of a value that a function builds, and that the node has [memory](check_growth) for a further copy.
 #[inline]
 pub fn check_value_size(byte_count: usize) -> SqlResult<()> {
-    check_size("value", byte_count, MAX_VALUE_BYTES)
+    check_size("value", byte_count, MAX_VALUE_BYTES).inspect(|()| check_growth(byte_count))
 }
 
 /// The size of the values that become a key or the arguments of aggregates. They can all borrow from one large value.
@@ -52,7 +53,7 @@ impl ValueTotal {
             Datum::Array(elements) => elements.as_bytes().len(),
             _ => return Ok(()),
         };
-        check_size("row", self.0, MAX_ROW_BYTES)
+        check_size("row", self.0, MAX_ROW_BYTES).inspect(|()| check_growth(self.0))
     }
 
     /// Adds each of `datums`.
@@ -68,6 +69,7 @@ impl ValueTotal {
 pub fn check_output_size(byte_count: usize, source: &RowRef) -> SqlResult<()> {
     let limit_bytes = MAX_VALUE_BYTES + OUTPUT_GROWTH_FACTOR * source.as_bytes().len();
     check_size("output", byte_count, limit_bytes.min(i32::MAX as usize - size_of::<i32>()))
+        .inspect(|()| check_growth(byte_count))
 }
 
 /// Fails with 54001 if the array or record with `elements` has more than [`MAX_VALUE_DEPTH`] levels.

@@ -330,7 +330,7 @@ impl RowPacker {
     /// Fails with 54000 if the row exceeds [`MAX_ROW_BYTES`].
     #[inline]
     pub fn check_size(&self) -> SqlResult<()> {
-        check_size("row", self.0.len(), MAX_ROW_BYTES)
+        check_size("row", self.0.len(), MAX_ROW_BYTES).inspect(|()| crate::memory::check_growth(self.0.len()))
     }
 
     /// Appends all columns of `row` by copying its bytes.

@@ -9,6 +9,7 @@
 //! | [`try_within_quota`] | The computation unwinds, and its caller repeats it on the CPU pool |
 //! | [`run_supervised`] | The [`Supervisor`] may suspend the thread, which keeps the computation's stack, or cancel it |
 //! | [`run_interruptibly`] | The computation unwinds if its [`Interrupt`] is raised |
+//! | [`run_within_memory`](crate::memory::run_within_memory) | The computation unwinds if it has grown beyond the node's memory |
 //!
 //! A computation is stopped by unwinding, not by an error, because SQL evaluation discards errors or turns them into the
 //! contents of a view. Unwinding calls no panic hook.
@@ -27,6 +28,8 @@ use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
+
+use crate::memory::guard::{check_usage, replace_guard};
 
 /// An amount of computation. One unit is roughly a nanosecond of one core.
 pub type Work = u64;
@@ -74,10 +77,11 @@ pub trait Interrupt: Send + Sync {
 
 /// The payload with which a computation unwinds.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Stop {
+pub(crate) enum Stop {
     QuotaExceeded,
     Interrupted,
     Cancelled,
+    OutOfMemory,
 }
 
 #[derive(Clone)]
@@ -207,11 +211,12 @@ fn end_quota() {
     if interrupt.is_some_and(|interrupt| interrupt.is_raised()) {
         resume_unwind(Box::new(Stop::Interrupted));
     }
+    check_usage();
 }
 
 /// Returns `None` if `compute` unwinds with `stop`.
 #[inline]
-fn catch_stop<T>(stop: Stop, compute: impl FnOnce() -> T) -> Option<T> {
+pub(crate) fn catch_stop<T>(stop: Stop, compute: impl FnOnce() -> T) -> Option<T> {
     match catch_unwind(AssertUnwindSafe(compute)) {
         Ok(result) => Some(result),
         Err(payload) if payload.downcast_ref() == Some(&stop) => None,
@@ -225,7 +230,9 @@ fn catch_stop<T>(stop: Stop, compute: impl FnOnce() -> T) -> Option<T> {
 pub fn try_within_quota<T>(quota: Work, compute: impl FnOnce() -> T) -> Option<T> {
     let limit = METER.with(|meter| meter.compute_limit(quota));
     let (outer_limit, was_final) = METER.with(|meter| (meter.limit.replace(limit), meter.is_final.replace(true)));
+    let outer_guard = replace_guard(None);
     scopeguard::defer! {
+        replace_guard(outer_guard);
         METER.with(|meter| {
             meter.used_work.set(meter.used_work.get().min(limit));
             meter.limit.set(outer_limit);
@@ -301,11 +308,12 @@ pub fn run_blocking<T>(wait: impl FnOnce() -> T) -> T {
 
 /// Runs `run` outside of all enclosing quotas. A simulator switches between its threads inside this.
 pub fn suspend_metering<T>(run: impl FnOnce() -> T) -> T {
-    let (saved_meter, saved_observers) = (Meter::new_unlimited(), OBSERVERS.take());
+    let (saved_meter, saved_observers, saved_guard) = (Meter::new_unlimited(), OBSERVERS.take(), replace_guard(None));
     METER.with(|meter| meter.swap(&saved_meter));
     scopeguard::defer! {
         METER.with(|meter| meter.swap(&saved_meter));
         OBSERVERS.set(saved_observers);
+        replace_guard(saved_guard);
     }
     run()
 }

@@ -13,7 +13,7 @@ use tidemark_client::{PeekGateway, ResponseBatch};
 use tidemark_protocol::peek::{Outcome, Peek, PeekList, PeekPlan, PeekRequest, PeekResponse, ReadMode, Reduction};
 use tidemark_protocol::replica::Refusal;
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::memory::BlockCacheScope;
+use tidemark_repr::memory::{BlockCacheScope, MemoryClass, run_within_memory};
 use tidemark_repr::work::{INLINE_QUOTA, charge_work, estimate_row_work, try_within_quota};
 use tidemark_repr::{RowBatch, SqlError, SqlResult, SqlState, Timestamp, planted};
 use tidemark_runtime::pool::{self, Priority};
@@ -547,10 +547,10 @@ impl ScanJob {
         let rows = self.scan.read_chunk(entry_limit).unwrap_or_default();
         let visited_count = if self.scan.is_exhausted() { rows.len() } else { rows.len().max(entry_limit) };
         charge_work(estimate_row_work(visited_count, rows.get_byte_size()));
-        if let Err(error) = self.evaluator.push_rows(&rows) {
+        if let Err(error) = run_within_memory(MemoryClass::Serving, || self.evaluator.push_rows(&rows)).flatten() {
             self.result = Some(Err(error));
         } else if self.scan.is_exhausted() || self.evaluator.get_remaining_count() == Some(0) {
-            self.result = Some(self.evaluator.finish());
+            self.result = Some(run_within_memory(MemoryClass::Serving, || self.evaluator.finish()).flatten());
         }
         self.result.is_none()
     }

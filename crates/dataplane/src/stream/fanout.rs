@@ -206,7 +206,7 @@ impl Fanout {
                     self.changed_outputs.extend(self.outputs[output_index].is_empty().then_some(output_index));
                     self.outputs[output_index].push(batch);
                 }
-                Err(LimitExceeded) => {
+                Err(LimitExceeded::Expansion | LimitExceeded::Memory(_)) => {
                     for (live, _) in self.streams.extract_if(.., |(_, index)| *index == output_index) {
                         live.stream.is_evicted.store(true, Ordering::Relaxed);
                         self.may_have_unused_outputs = true;

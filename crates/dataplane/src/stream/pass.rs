@@ -174,7 +174,7 @@ impl Pass {
         let Progress { position: start, chunk_bytes: mut timestamp_bytes } = cursor.progress;
         let (mut complete, mut partial, mut timestamp) = (Batches::new(), Batches::new(), start.timestamp);
         for (_, result) in self.outputs[output_index].results.iter().filter(|(position, _)| *position >= start) {
-            let batch = result.as_ref().map_err(|LimitExceeded| build_expansion_refusal())?;
+            let batch = result.as_ref().map_err(build_expansion_refusal)?;
             if std::mem::replace(&mut timestamp, batch.timestamp) != batch.timestamp {
                 timestamp_bytes = 0;
             }

@@ -27,10 +27,13 @@ pub(super) fn check_message_size(byte_count: usize, limit_bytes: usize) -> Resul
     Ok(())
 }
 
-pub(super) fn build_expansion_refusal() -> Refusal {
-    build_limit_refusal(format!(
-        "the expressions of a view or subscription enlarge one batch of rows by more than {MAX_EXPANSION_BYTES} bytes"
-    ))
+pub(super) fn build_expansion_refusal(cause: &LimitExceeded) -> Refusal {
+    match cause {
+        LimitExceeded::Expansion => build_limit_refusal(format!(
+            "the expressions of a view or subscription enlarge one batch of rows by more than {MAX_EXPANSION_BYTES} bytes"
+        )),
+        LimitExceeded::Memory(error) => Refusal::Failed(error.clone()),
+    }
 }
 
 pub(super) fn charge_batch(batch: &UpdateBatch) {
@@ -57,7 +60,7 @@ impl PendingMessage {
                 self.batches.push(batch);
                 check_message_size(self.byte_count, MAX_MESSAGE_BYTES).err()
             }
-            Err(LimitExceeded) => Some(build_expansion_refusal()),
+            Err(cause) => Some(build_expansion_refusal(&cause)),
         };
     }
 }

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use tidemark_expr::{Function, Mfp, MfpEvaluator, ScalarExpr};
+use tidemark_repr::memory::{MemoryClass, run_within_memory};
 use tidemark_repr::work::{Work, measure_work, try_within_quota};
 use tidemark_repr::{
     Diff, KeyPacker, LocatedRows, RowBatch, RowBatchBuilder, RowIndex, SqlError, SummingWriter, UpdateBatch, hash_key,
@@ -17,9 +18,14 @@ use super::predicate_index::PredicateIndex;
 /// The output of one [`Mfp`] for one batch may exceed twice the input by this much.
 pub(super) const MAX_EXPANSION_BYTES: usize = 64 << 20;
 
-/// An [`Mfp`] was abandoned in the middle of a batch, because of its output's size or its work.
+/// Why an [`Mfp`] was abandoned in the middle of a batch.
 #[derive(Debug)]
-pub(super) struct LimitExceeded;
+pub(super) enum LimitExceeded {
+    /// The size of its output, or its work.
+    Expansion,
+    /// Its values do not fit the node.
+    Memory(SqlError),
+}
 
 /// Returns whether `mfp` may take long for a small input.
 pub(super) fn has_builtin(mfp: &Mfp) -> bool {
@@ -80,6 +86,8 @@ struct Output {
     max_row_bytes: usize,
     /// What is left of the quota of the current batch.
     remaining_work: Option<Work>,
+    /// Why the values of the current batch did not fit the node.
+    memory_error: Option<SqlError>,
     /// Whether the limits are those of the current batch.
     is_started: bool,
 }
@@ -100,6 +108,14 @@ impl Output {
 
     /// Transforms the selected rows of `chunk`, until a limit is exceeded, and clears the selection.
     fn push_selection(&mut self, chunk: &LocatedRows<'_>) {
+        if matches!(self.program, Program::Project(_)) {
+            self.transform_selection(chunk);
+        } else if let Err(error) = run_within_memory(MemoryClass::Release, || self.transform_selection(chunk)) {
+            (self.memory_error, self.max_row_bytes) = (Some(error), 0);
+        }
+    }
+
+    fn transform_selection(&mut self, chunk: &LocatedRows<'_>) {
         let (selection, mut writer) = (self.selection.drain(..), SummingWriter::new(&mut self.rows));
         let (evaluator, has_builtin) = match &mut self.program {
             Program::Evaluate { evaluator, has_builtin } => (evaluator, *has_builtin),
@@ -156,6 +172,7 @@ impl BatchTransformer {
             errors: Vec::new(),
             max_row_bytes: 0,
             remaining_work: None,
+            memory_error: None,
             is_started: false,
         };
         let outputs: Vec<Output> = filters.into_iter().map(create_output).collect();
@@ -190,7 +207,7 @@ impl BatchTransformer {
             let mut errors = std::mem::take(&mut output.errors);
             if output.has_exceeded_limit() {
                 output.rows.clear();
-                emit(position, Err(LimitExceeded));
+                emit(position, Err(output.memory_error.take().map_or(LimitExceeded::Expansion, LimitExceeded::Memory)));
             } else if !output.rows.is_empty() || !errors.is_empty() {
                 tidemark_repr::consolidate(&mut errors);
                 emit(position, Ok(UpdateBatch { timestamp: input.timestamp, rows: output.rows.finish(), errors }));

@@ -1,6 +1,7 @@
 //! Conversion of SQL values to `json` and `jsonb`, for functions and aggregates.
 
 use serde::{Deserialize, Serialize};
+use tidemark_repr::memory::check_growth;
 use tidemark_repr::work::charge_work;
 use tidemark_repr::{Arena, Datum, RowRef, ScalarType, SqlResult, TimeZone, jsonb, record, try_to_text};
 
@@ -115,12 +116,14 @@ impl JsonType {
 
 /// Collects the `parts` of a container, and stops as soon as their sizes exceed that of a value.
 fn collect_parts<T>(parts: impl Iterator<Item = SqlResult<T>>, measure_part: fn(&T) -> usize) -> SqlResult<Vec<T>> {
-    let mut byte_count = 0;
+    let (mut byte_count, mut list_bytes) = (0, 0);
     let check_part = |part: SqlResult<T>| {
         let part = part?;
         charge_work(CALL_WORK);
         charge_bytes(measure_part(&part));
         byte_count += measure_part(&part);
+        list_bytes += size_of::<T>();
+        check_growth(list_bytes);
         check_value_size(byte_count).map(|()| part)
     };
     parts.map(check_part).collect()

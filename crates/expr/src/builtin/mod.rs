@@ -29,6 +29,7 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tidemark_repr::limits::check_value_depth;
 pub(crate) use tidemark_repr::limits::check_value_size;
+use tidemark_repr::memory::check_growth;
 use tidemark_repr::work::charge_work;
 use tidemark_repr::{
     Arena, Datum, Interval, Numeric, RowPacker, RowRef, ScalarType, SqlError, SqlResult, SqlState, TimeZone,
@@ -298,7 +299,9 @@ impl<'a> Call<'a, '_> {
         for (index, part) in parts.enumerate() {
             charge_work(CALL_WORK);
             charge_bytes(separator.len());
-            result.extend([if index == 0 { "" } else { separator }, part?.as_ref()]);
+            let part = part?;
+            check_growth(separator.len() + part.as_ref().len());
+            result.extend([if index == 0 { "" } else { separator }, part.as_ref()]);
             check_value_size(result.len())?;
         }
         self.store_text(&result)
@@ -317,9 +320,17 @@ pub(crate) fn build_array<'a, 'e>(
     elements: impl IntoIterator<Item = Datum<'e>>,
     arena: &'a Arena,
 ) -> SqlResult<Datum<'a>> {
+    try_build_array(elements.into_iter().map(Ok), arena)
+}
+
+/// Like [`build_array`], for elements that can fail.
+pub(crate) fn try_build_array<'a, 'e>(
+    elements: impl Iterator<Item = SqlResult<Datum<'e>>>,
+    arena: &'a Arena,
+) -> SqlResult<Datum<'a>> {
     let mut packer = RowPacker::new();
     for element in elements {
-        packer.push(element);
+        packer.push(element?);
         check_value_size(packer.as_row().as_bytes().len())?;
     }
     charge_bytes(packer.as_row().as_bytes().len());

@@ -4,6 +4,7 @@ use base64::Engine;
 use base64::engine::general_purpose::{GeneralPurpose, PAD};
 use md5::{Digest, Md5};
 use sha2::Sha256;
+use tidemark_repr::memory::check_growth;
 use tidemark_repr::{
     Datum, ScalarType, SqlError, SqlResult, SqlState, check_integer, decode_hex, decode_utf8, encode_hex, try_to_text,
 };
@@ -78,6 +79,8 @@ pub(super) const TABLE: &[Definition] = &[
         let (text, count) = (call.get_text(0)?, call.get_int(1)?.max(0) as usize);
         check_value_size(text.len().saturating_mul(count))?;
         charge_bytes(text.len() * count);
+        // The charge can suspend the computation for long.
+        check_growth(text.len() * count);
         call.store_text(&text.repeat(count))
     }),
     define("replace(text, text, text) -> text", replace_text),
@@ -253,11 +256,13 @@ fn pad_text<'a>(call: &Call<'a, '_>, pads_start: bool) -> SqlResult<Datum<'a>> {
     let length = call.get_int(1)?.max(0);
     check_value_size(length as usize)?;
     let text = split_at_character(call.get_text(0)?, length).0;
-    let padding: String = list_charged_characters(call.get_text_or(2, " "))
-        .cycle()
-        .take(length as usize - text.chars().count())
-        .collect();
-    call.store_text(&if pads_start { [&padding, text] } else { [text, &padding] }.concat())
+    let mut result = String::from(if pads_start { "" } else { text });
+    for character in list_charged_characters(call.get_text_or(2, " ")).cycle().take(length as usize - text.chars().count()) {
+        check_growth(result.len());
+        result.push(character);
+    }
+    result.push_str(if pads_start { text } else { "" });
+    call.store_text(&result)
 }
 
 fn replace_text<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
@@ -319,7 +324,7 @@ fn encode_bytes<'a>(call: &Call<'a, '_>) -> SqlResult<Datum<'a>> {
         _ => char::from(*byte).to_string(),
     };
     match call.get_text(1)?.to_ascii_lowercase().as_str() {
-        "hex" => call.store_text(&encode_hex(bytes)),
+        "hex" => check_value_size(2 * bytes.len()).and_then(|()| call.store_text(&encode_hex(bytes))),
         "base64" => call.join_texts(bytes.chunks(BASE64_LINE_BYTES).map(encode_line), ""),
         "escape" => call.join_texts(bytes.iter().map(escape), ""),
         other => Err(report_unknown_encoding(other)),

@@ -1,5 +1,6 @@
 //! `format`, whose specifiers are `%[position$][-][width]type`. A width is a number or `*[position$]`.
 
+use tidemark_repr::memory::check_growth;
 use tidemark_repr::{Datum, ScalarType, SqlError, SqlResult, SqlState, check_integer, parse_text};
 
 use super::string::{format_argument, quote_identifier, quote_literal};
@@ -65,6 +66,7 @@ impl Formatter<'_, '_> {
         let padding_length = (width.unsigned_abs() as usize).saturating_sub(text.chars().count());
         check_value_size(padding_length + result.len())?;
         let padding = " ".repeat(padding_length);
+        check_growth(padding_length + text.len() + result.len());
         result.extend(if has_minus || width < 0 { [text, padding] } else { [padding, text] });
         Ok(())
     }

@@ -9,7 +9,7 @@
 use std::borrow::Cow;
 
 use tidemark_protocol::write::{DELETE, UPSERT};
-use tidemark_repr::memory::MemoryReservation;
+use tidemark_repr::memory::{MemoryClass, MemoryReservation, run_within_memory};
 use tidemark_repr::panic_scope::contain_panics;
 use tidemark_repr::work::{charge_rows, inherit_interrupt};
 use tidemark_repr::{
@@ -164,7 +164,7 @@ pub(super) fn decode_parts(
     };
     let create_job = |part: &[usize]| {
         let (start, end) = (part[0], part[1]);
-        inherit_interrupt(move || contain_panics(|| decode_part(start, end)))
+        inherit_interrupt(move || contain_panics(|| run_within_memory(MemoryClass::Serving, || decode_part(start, end)).ok()?))
     };
     let results = pool::run_in_parallel(bounds.windows(2).map(create_job).collect());
     results.into_iter().map(|result| result.ok()??).collect()

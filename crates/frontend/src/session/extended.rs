@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidemark_repr::memory::{MemoryClass, run_within_memory};
 use tidemark_repr::{
     Arena, Datum, Row, RowPacker, ScalarType, SqlError, SqlResult, SqlState, decode_utf8, parse_binary, parse_text,
 };
@@ -75,6 +76,10 @@ impl Session {
 
     /// Returns the parameters of the plan of `prepared`.
     pub(super) fn decode_parameters(&self, bind: &mut Bind<'_>, prepared: &Prepared) -> SqlResult<Row> {
+        run_within_memory(MemoryClass::Serving, || self.parse_parameters(bind, prepared))?
+    }
+
+    fn parse_parameters(&self, bind: &mut Bind<'_>, prepared: &Prepared) -> SqlResult<Row> {
         let types = prepared.get_parameter_types();
         if bind.parameter_count != types.len() {
             return Err(build_violation(format!(

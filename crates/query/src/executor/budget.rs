@@ -4,7 +4,7 @@ use std::panic::AssertUnwindSafe;
 
 use futures::FutureExt;
 use tidemark_dataflow::Limits;
-use tidemark_repr::memory::{MemoryReservation, SMALL_RESERVATION_BYTES};
+use tidemark_repr::memory::{MemoryClass, MemoryReservation, SMALL_RESERVATION_BYTES, run_within_memory};
 use tidemark_repr::panic_scope::contain_panics;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_runtime::pool::{self, Priority};
@@ -60,7 +60,7 @@ fn report_memory_limit(limit_bytes: usize) -> SqlError {
 pub(super) async fn run_on_pool<T: Send + 'static>(
     work: impl FnOnce() -> SqlResult<T> + Send + 'static,
 ) -> SqlResult<T> {
-    let job = pool::run_job(Priority::Background, || contain_panics(work));
+    let job = pool::run_job(Priority::Background, || contain_panics(|| run_within_memory(MemoryClass::Serving, work)?));
     let result = AssertUnwindSafe(job).catch_unwind().await;
     result.unwrap_or_else(|_| Err(SqlError::internal("query execution failed: a step has panicked")))
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tidemark_client::concatenate_batches;
 use tidemark_protocol::peek::Peek;
+use tidemark_repr::memory::MemoryPart;
 use tidemark_repr::work::{INLINE_QUOTA, Work, try_within_quota};
 use tidemark_repr::{Datum, Row, SqlError, SqlResult};
 
@@ -183,8 +184,9 @@ async fn run_fetches(
     context: &StatementContext<'_>,
     source: &impl ReadSource,
 ) -> SqlResult<()> {
-    let (is_recording, writes, max_bytes) =
-        (transaction.begin_reads(), transaction.get_writes(), context.memory_limit_bytes);
+    let (is_recording, writes) = (transaction.begin_reads(), transaction.get_writes());
+    // A larger answer would be allocated, and then refused by its reservation.
+    let max_bytes = MemoryPart::Statements.bound_bytes(context.memory_limit_bytes);
     let mut peeks = Vec::with_capacity(jobs.iter().map(|job| job.list_fetches(round_index).len()).sum());
     let mut peek_counts = SmallVec::<[u32; 32]>::new();
     let mut overlays = Vec::new();

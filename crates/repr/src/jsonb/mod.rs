@@ -15,6 +15,8 @@ use std::fmt::Write;
 pub use parse::{normalize, validate_escapes, validate_syntax};
 
 use crate::key::{write_decimal, write_integer, write_string};
+use crate::memory::{check_copy_growth, check_growth};
+use crate::work::run_without_waiting;
 use crate::{SqlError, SqlResult, SqlState};
 
 /// Bounds the recursion over a document.
@@ -69,10 +71,22 @@ fn measure_value(text: &str) -> (usize, usize) {
     (text.len(), max_depth)
 }
 
+/// Checks the memory of a loop over a container after `item_count` items. What it collects can be far larger than their text.
+#[inline]
+fn check_item_growth(item_count: usize) {
+    const CHECK_INTERVAL: usize = 1024;
+    if item_count.is_multiple_of(CHECK_INTERVAL) {
+        check_copy_growth();
+    }
+}
+
 /// Iterates over the elements, or the alternating keys and values, of a container of type `kind`.
 fn list_children(document: &str, kind: Kind) -> impl Iterator<Item = &str> {
     let mut rest = document.get(1..).filter(|_| get_kind(document) == kind).unwrap_or("");
+    let mut child_count = 0;
     std::iter::from_fn(move || {
+        child_count += 1;
+        check_item_growth(child_count);
         let (child, tail) = rest.split_at(measure_value(rest).0);
         rest = tail.get(1..).unwrap_or("");
         let child = child.trim_ascii();
@@ -103,6 +117,7 @@ pub fn decode_text(document: &str) -> Cow<'_, str> {
 
 /// Returns the JSON string with the contents `text`.
 pub fn encode_string(text: &str) -> String {
+    check_growth(text.len());
     let mut output = String::with_capacity(text.len() + 2);
     output.push('"');
     for character in text.chars() {
@@ -113,7 +128,10 @@ pub fn encode_string(text: &str) -> String {
             '\n' => output.push_str("\\n"),
             '\r' => output.push_str("\\r"),
             '\t' => output.push_str("\\t"),
-            '\0'..' ' => drop(write!(output, "\\u{:04x}", u32::from(character))),
+            '\0'..' ' => {
+                check_growth(output.len());
+                write!(output, "\\u{:04x}", u32::from(character)).ok();
+            }
             _ => output.push(character),
         }
     }
@@ -123,6 +141,7 @@ pub fn encode_string(text: &str) -> String {
 fn join_children(brackets: [char; 2], children: impl Iterator<Item = impl AsRef<str>>) -> String {
     let mut output = String::from(brackets[0]);
     for (index, child) in children.enumerate() {
+        check_growth(output.len() + child.as_ref().len());
         output.extend([if index == 0 { "" } else { ", " }, child.as_ref()]);
     }
     output.push(brackets[1]);
@@ -137,6 +156,7 @@ pub fn build_array(elements: impl IntoIterator<Item = impl AsRef<str>>) -> Strin
 /// Builds an object of decoded keys and normalized values. The last duplicate of a key is kept.
 pub fn build_object<K: AsRef<str>, V: AsRef<str>>(members: impl IntoIterator<Item = (K, V)>) -> String {
     let mut members: Vec<(K, V)> = members.into_iter().collect();
+    check_growth(size_of_val(&members[..]));
     members.reverse();
     members.sort_by(|(left, _), (right, _)| {
         let (left, right) = (left.as_ref(), right.as_ref());
@@ -170,13 +190,14 @@ pub fn compare_documents(left: &str, right: &str) -> Ordering {
 /// Appends the order-preserving encoding. As in PostgreSQL, the document `[]` precedes all others.
 pub(crate) fn write_key(document: &str, output: &mut Vec<u8>) {
     output.push(u8::from(document != "[]"));
-    write_value_key(document, output);
+    // The caller may be changing an index.
+    run_without_waiting(|| write_value_key(document, output));
 }
 
 /// Appends the key of the normalized form of the `json` value `text`. A value that has none, as with `\u0000`,
 /// follows all others.
 pub(crate) fn write_json_key(text: &str, output: &mut Vec<u8>) {
-    match normalize(text) {
+    match run_without_waiting(|| normalize(text)) {
         Ok(document) => write_key(&document, output),
         Err(_) => {
             output.push(2);

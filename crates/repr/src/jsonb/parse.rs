@@ -3,14 +3,16 @@
 use std::borrow::Cow;
 use std::cell::Cell;
 
-use super::{MAX_DEPTH, build_array, build_object, encode_string, report_excessive_depth};
+use super::{MAX_DEPTH, build_object, check_item_growth, encode_string, report_excessive_depth};
 use crate::limits::check_value_size;
+use crate::memory::check_growth;
 use crate::numeric::{DecimalLiteral, MAX_LITERAL_DIGITS, write_decimal_text};
 use crate::{SqlError, SqlResult, SqlState};
 
 /// Validates `text` and returns its normalized form.
 pub fn normalize(text: &str) -> SqlResult<String> {
-    scan_document(text, |input| scan_value(input, 0, &Cell::new(0)))
+    let mut output = String::new();
+    scan_document(text, |input| scan_value(input, 0, &Cell::new(0), &mut output)).map(|()| output)
 }
 
 /// Validates `text` as `json`, in which `\u` takes any four hexadecimal digits and numbers have any size.
@@ -26,7 +28,7 @@ pub fn validate_escapes(text: &str) -> SqlResult<()> {
     scan_document(text, |input| skip_value(input, 0, |input| expect_string(input).map(drop)))
 }
 
-fn scan_document<T>(mut input: &str, scan_root: impl Fn(&mut &str) -> SqlResult<T>) -> SqlResult<T> {
+fn scan_document<T>(mut input: &str, scan_root: impl FnOnce(&mut &str) -> SqlResult<T>) -> SqlResult<T> {
     let root = scan_root(&mut input)?;
     skip_whitespace(&mut input);
     if input.is_empty() { Ok(root) } else { Err(report_syntax_error(input)) }
@@ -58,7 +60,7 @@ fn scan_items<'a, T>(
     input: &mut &'a str,
     terminator: &str,
     depth: usize,
-    scan_item: impl Fn(&mut &'a str) -> SqlResult<T>,
+    mut scan_item: impl FnMut(&mut &'a str) -> SqlResult<T>,
 ) -> SqlResult<Vec<T>> {
     if depth >= MAX_DEPTH {
         return Err(report_excessive_depth());
@@ -69,32 +71,52 @@ fn scan_items<'a, T>(
             expect_token(input, ",")?;
         }
         items.push(scan_item(input)?);
+        check_item_growth(items.len());
     }
     Ok(items)
 }
 
-/// `added_bytes` counts the zeros that have replaced exponents, which can be 300 times as long.
-fn scan_value(input: &mut &str, depth: usize, added_bytes: &Cell<usize>) -> SqlResult<String> {
+/// Appends the normalized value to `output`. `added_bytes` counts the zeros that have replaced exponents, which can be
+/// 300 times as long.
+fn scan_value(input: &mut &str, depth: usize, added_bytes: &Cell<usize>, output: &mut String) -> SqlResult<()> {
+    check_growth(output.len());
     if consume_token(input, "[") {
-        return scan_items(input, "]", depth, |input| scan_value(input, depth + 1, added_bytes)).map(build_array);
+        output.push('[');
+        let mut separator = "";
+        scan_items(input, "]", depth, |input| {
+            output.push_str(std::mem::replace(&mut separator, ", "));
+            scan_value(input, depth + 1, added_bytes, output)
+        })?;
+        output.push(']');
+        return Ok(());
     }
     if consume_token(input, "{") {
         let members = scan_items(input, "}", depth, |input| {
             skip_whitespace(input);
             let key = expect_string(input)?;
             expect_token(input, ":")?;
-            Ok((key, scan_value(input, depth + 1, added_bytes)?))
+            let mut value = String::new();
+            scan_value(input, depth + 1, added_bytes, &mut value).map(|()| (key, value))
         });
-        return members.map(build_object);
+        return members.map(|members| append_text(output, build_object(members)));
     }
     if input.starts_with('"') {
-        return Ok(encode_string(&expect_string(input)?));
+        return expect_string(input).map(|text| append_text(output, encode_string(&text)));
     }
     let input_bytes = input.len();
     let value = scan_keyword(input).map(str::to_owned).or_else(|| scan_number(input));
     let value = value.ok_or_else(|| report_syntax_error(input))?;
     added_bytes.update(|sum| sum + value.len().saturating_sub(input_bytes - input.len()));
-    check_value_size(added_bytes.get()).map(|()| value)
+    check_value_size(added_bytes.get()).map(|()| append_text(output, value))
+}
+
+fn append_text(output: &mut String, text: String) {
+    if output.is_empty() {
+        *output = text;
+    } else {
+        check_growth(text.len());
+        output.push_str(&text);
+    }
 }
 
 /// Consumes a value without building anything. `consume_string` consumes each of its strings.

@@ -162,12 +162,17 @@ impl Drop for AccountScope<'_> {
     }
 }
 
+/// Returns the bytes that this thread has allocated minus those that it has freed. It wraps.
+#[inline]
+pub(super) fn get_net_thread_bytes() -> isize {
+    THREAD.with(|thread| thread.flushed_bytes.get().wrapping_add(thread.pending_bytes.get()))
+}
+
 /// Returns the result of `create_value`, and the bytes that it allocated on this thread minus those that it freed.
 pub fn measure_retained_bytes<T>(create_value: impl FnOnce() -> T) -> (T, usize) {
-    let get_net_bytes = || THREAD.with(|thread| thread.flushed_bytes.get().wrapping_add(thread.pending_bytes.get()));
-    let start_bytes = get_net_bytes();
+    let start_bytes = get_net_thread_bytes();
     let value = create_value();
-    (value, get_net_bytes().wrapping_sub(start_bytes).max(0).cast_unsigned())
+    (value, get_net_thread_bytes().wrapping_sub(start_bytes).max(0).cast_unsigned())
 }
 
 /// Returns the pages that have been free for a few seconds to the operating system. The allocator does that by itself

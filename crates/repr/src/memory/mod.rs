@@ -23,11 +23,13 @@
 mod account;
 mod allocator;
 mod block_cache;
+pub(crate) mod guard;
 mod pool;
 mod reservation;
 
 pub use account::{MemoryAccount, MemoryKind, MemoryUsage, NodeMemory, NodeScope};
 pub use allocator::{ALLOCATION_TAG_BYTES, AccountScope, measure_retained_bytes, release_free_memory};
 pub use block_cache::{BlockCacheScope, enable_block_cache};
-pub use pool::{MemoryClass, MemoryPart, MemoryPool};
+pub use guard::{check_copy_growth, check_growth, run_within_memory};
+pub use pool::{MemoryClass, MemoryPart, MemoryPool, OverdraftPermit};
 pub use reservation::{MemoryReservation, SMALL_RESERVATION_BYTES};

@@ -11,7 +11,7 @@
 //! No class is granted memory above its threshold, so each has at least one *step* that no earlier class can take. A step
 //! is a sixteenth of the limit, and at most [`MAX_STEP_BYTES`]. The last threshold is at most 1.125 times the limit.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use super::NodeMemory;
 use super::allocator::get_allocated_bytes;
@@ -80,6 +80,8 @@ pub enum MemoryPart {
     Plans,
     /// A frontend's cached partitions, or a serving worker's copies.
     Copies,
+    /// The compiled regular expressions of one thread.
+    Patterns,
 }
 
 impl MemoryPart {
@@ -90,7 +92,7 @@ impl MemoryPart {
             Self::Scans | Self::SpillBacklog | Self::Copies => 4,
             Self::Snapshots | Self::Chunks => 8,
             Self::SendQueue | Self::DelayedWrites | Self::Plans => 16,
-            Self::LogCache | Self::SortWindow => 32,
+            Self::LogCache | Self::SortWindow | Self::Patterns => 32,
         };
         max_bytes.min(MemoryPool::get_current().get_limit_bytes() / divisor)
     }
@@ -111,7 +113,7 @@ impl MemoryPart {
 #[derive(Debug)]
 pub struct MemoryPool {
     /// Whether all allocations of the process belong to this node. Otherwise only the samples count.
-    owns_process: bool,
+    pub(super) owns_process: bool,
     limit_bytes: AtomicUsize,
     /// By how much the last sample exceeded the live allocations: code, stacks and free space in pages.
     overhead_bytes: AtomicUsize,
@@ -119,6 +121,10 @@ pub struct MemoryPool {
     pub(super) statement_limit_bytes: AtomicUsize,
     /// The sum of all [reservations](super::MemoryReservation).
     pub(super) statement_bytes: AtomicUsize,
+    /// The sum of what [guarded computations](super::run_within_memory) are about to allocate.
+    claimed_bytes: AtomicUsize,
+    /// Whether an [`OverdraftPermit`] exists.
+    has_overdraft: AtomicBool,
 }
 
 impl MemoryPool {
@@ -130,6 +136,8 @@ impl MemoryPool {
             overhead_bytes: AtomicUsize::new(0),
             statement_limit_bytes: AtomicUsize::new(UNLIMITED_BYTES),
             statement_bytes: AtomicUsize::new(0),
+            claimed_bytes: AtomicUsize::new(0),
+            has_overdraft: AtomicBool::new(false),
         }
     }
 
@@ -162,6 +170,12 @@ impl MemoryPool {
     /// Returns the sum of all [reservations](super::MemoryReservation).
     pub fn get_statement_bytes(&self) -> usize {
         self.statement_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Replaces one claim of `old_bytes` by one of `new_bytes`, and returns the sum of all claims.
+    pub(super) fn replace_claim(&self, old_bytes: usize, new_bytes: usize) -> usize {
+        let added_bytes = new_bytes.wrapping_sub(old_bytes);
+        self.claimed_bytes.fetch_add(added_bytes, Ordering::Relaxed).wrapping_add(added_bytes)
     }
 
     fn get_allocated_bytes(&self) -> usize {
@@ -207,6 +221,11 @@ impl MemoryPool {
         Err(self.build_exhaustion_error())
     }
 
+    /// Returns the node's only permit for an allocation that does not fit and cannot be refused, unless it is in use.
+    pub fn try_acquire_overdraft(&'static self) -> Option<OverdraftPermit> {
+        (!self.has_overdraft.swap(true, Ordering::Relaxed)).then(|| OverdraftPermit(self))
+    }
+
     /// Fails with 53200 unless a session may keep a further prepared statement, cursor or savepoint beside `object_count` of
     /// that kind. A session that has many fails first, so that its leak leaves memory for the statements of the others.
     pub fn check_session_object(&self, object_count: usize) -> SqlResult<()> {
@@ -219,7 +238,7 @@ impl MemoryPool {
 
     /// The error omits the usage, which would reveal the size of other users' rows.
     #[cold]
-    fn build_exhaustion_error(&self) -> SqlError {
+    pub(super) fn build_exhaustion_error(&self) -> SqlError {
         SqlError::new(SqlState::OUT_OF_MEMORY, format!("{EXHAUSTION_MESSAGE}={}", self.get_limit_bytes()))
             .with_detail("tidemark.memory lists what each node holds.")
             .with_hint("Retry later, process fewer rows, or add memory.")
@@ -228,6 +247,15 @@ impl MemoryPool {
     /// Returns whether `error` is a failure of [`Self::check_allocation`].
     pub fn is_exhaustion_error(error: &SqlError) -> bool {
         error.state == SqlState::OUT_OF_MEMORY && error.message.starts_with(EXHAUSTION_MESSAGE)
+    }
+}
+
+/// The result of [`MemoryPool::try_acquire_overdraft`].
+pub struct OverdraftPermit(&'static MemoryPool);
+
+impl Drop for OverdraftPermit {
+    fn drop(&mut self) {
+        self.0.has_overdraft.store(false, Ordering::Relaxed);
     }
 }
 

@@ -3,6 +3,7 @@
 use std::num::IntErrorKind;
 
 use super::report_invalid_syntax;
+use crate::memory::check_growth;
 use crate::datetime::{parse_date, parse_time, parse_timestamp};
 use crate::{Arena, Datum, RowPacker, ScalarType, SqlError, SqlResult, SqlState, TimeZone, jsonb};
 
@@ -69,6 +70,7 @@ pub fn parse_text<'a>(
         }
         Bytea => Datum::Bytes(arena.store_bytes(&parse_escaped_bytes(text).ok_or_else(report_syntax)?)),
         Int2Vector => {
+            check_growth(text.len() * size_of::<Datum>());
             let elements = text.split_ascii_whitespace().map(|element| parse_integer(element, Int2));
             arena.store_array(elements.collect::<SqlResult<Vec<_>>>()?)
         }
@@ -285,6 +287,7 @@ fn parse_array<'a>(text: &str, element_type: ScalarType, zone: TimeZone, arena: 
             Some(element) => elements.push(parse_text(&element, element_type, zone, arena)?),
             None => elements.push(Datum::Null),
         }
+        check_growth(elements.as_row().as_bytes().len());
     }
     Ok(Datum::Array(arena.store_row(elements.as_row())))
 }

@@ -45,7 +45,7 @@ fn write_charged_text(
             write_padded_text(text.trim_end_matches(' '), scalar_type, output)
         }
         Datum::Json(text) if scalar_type == ScalarType::Jsonb => {
-            output.extend_from_slice(jsonb::normalize(text).as_deref().unwrap_or(text).as_bytes())
+            output.extend_from_slice(run_without_waiting(|| jsonb::normalize(text)).as_deref().unwrap_or(text).as_bytes())
         }
         Datum::Text(text) | Datum::PaddedText(text) | Datum::Jsonb(text) | Datum::Json(text) => {
             write_padded_text(text, scalar_type, output)

@@ -34,6 +34,12 @@ impl ReceiveBuffer {
         self.bytes.len() >= FRAME_HEADER_BYTES + length
     }
 
+    /// Returns the length of the first frame, if it needs a large allocation that it does not have yet.
+    #[inline]
+    pub fn find_unallocated_frame_bytes(&self) -> Option<usize> {
+        self.get_frame_length().filter(|length| *length > self.bytes.capacity().max(MAX_RETAINED_BYTES))
+    }
+
     /// Returns the buffer with capacity for the whole first frame, which must be incomplete.
     pub fn reserve_frame(&mut self) -> &mut BytesMut {
         let required_bytes = FRAME_HEADER_BYTES + self.get_frame_length().unwrap_or(0) + MIN_SPARE_BYTES;

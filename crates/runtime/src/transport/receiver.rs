@@ -3,10 +3,12 @@
 use std::marker::PhantomData;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
+use tidemark_repr::memory::{MemoryClass, MemoryPool, OverdraftPermit};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::time::{Interval, MissedTickBehavior};
+use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use super::receive_buffer::ReceiveBuffer;
 use super::sender::Outbox;
@@ -16,6 +18,9 @@ use crate::timing::BACKGROUND_INTERVAL;
 /// The connection fails after this many consecutive checks without a byte. Counting checks instead
 /// of elapsed time keeps a pause of this process from being blamed on the peer.
 const MAX_SILENT_CHECKS: u32 = 5;
+/// The longest that a frame waits for the frame of another connection, whose peer may be paused.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Reads messages. Nothing is read unless [`Receiver::receive`] is polled, so a slow consumer
 /// applies backpressure through TCP.
@@ -28,6 +33,10 @@ pub struct Receiver<T> {
     failure: Option<RpcError>,
     silence_check: Interval,
     silent_check_count: u32,
+    /// Lets the incomplete frame exceed the node's free memory.
+    overdraft: Option<OverdraftPermit>,
+    /// When the incomplete frame stops waiting for memory.
+    memory_deadline: Option<Instant>,
     message_type: PhantomData<fn() -> T>,
 }
 
@@ -49,6 +58,8 @@ impl<T: DeserializeOwned> Receiver<T> {
             failure: None,
             silence_check,
             silent_check_count: 0,
+            overdraft: None,
+            memory_deadline: None,
             message_type: PhantomData,
         }
     }
@@ -58,6 +69,9 @@ impl<T: DeserializeOwned> Receiver<T> {
         loop {
             if let Some(message) = self.try_receive()? {
                 return Ok(message);
+            }
+            while self.needs_memory() {
+                tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
             }
             let cause = tokio::select! {
                 biased;
@@ -83,6 +97,22 @@ impl<T: DeserializeOwned> Receiver<T> {
         }
     }
 
+    /// Returns whether the incomplete frame must wait before it is allocated. The connections of a node receive large frames
+    /// that do not fit one at a time, so that the consumer of each can refuse and free it before the next.
+    #[inline]
+    fn needs_memory(&mut self) -> bool {
+        let Some(byte_count) = self.buffer.find_unallocated_frame_bytes() else { return false };
+        let pool = MemoryPool::get_current();
+        if self.overdraft.is_some()
+            || byte_count < pool.get_step_bytes() / 2
+            || pool.check_allocation(MemoryClass::Query, byte_count).is_ok()
+        {
+            return false;
+        }
+        self.overdraft = pool.try_acquire_overdraft();
+        self.overdraft.is_none() && Instant::now() < *self.memory_deadline.get_or_insert(Instant::now() + MEMORY_TIMEOUT)
+    }
+
     /// Returns the next message if it was already read from the socket.
     pub fn try_receive(&mut self) -> Result<Option<T>, RpcError> {
         if let Some(error) = &self.failure {
@@ -96,6 +126,7 @@ impl<T: DeserializeOwned> Receiver<T> {
             if !self.buffer.has_frame(length) {
                 break;
             }
+            (self.overdraft, self.memory_deadline) = (None, None);
             match self.buffer.decode_frame(length) {
                 Ok(None) => {}
                 Ok(message) => return Ok(message),
@@ -110,6 +141,7 @@ impl<T: DeserializeOwned> Receiver<T> {
     }
 
     fn record_failure(&mut self, cause: String) -> RpcError {
+        self.overdraft = None;
         self.outbox.close();
         self.failure.insert(RpcError::Disconnected(cause)).clone()
     }

@@ -3,6 +3,7 @@
 use tidemark_expr::{
     CastContext, Comparison, ContextValue, Function, Resolution, ScalarExpr, find_common_type, resolve_operator,
 };
+use tidemark_repr::memory::check_copy_growth;
 use tidemark_repr::work::try_retain_constant;
 use tidemark_repr::{Arena, Datum, Numeric, ScalarType, SqlError, SqlResult, SqlState};
 
@@ -13,6 +14,7 @@ use crate::ast::{Expr, QueryBody};
 
 impl Binder<'_> {
     pub(super) fn bind_expression(&mut self, expression: &Expr) -> SqlResult<Typed> {
+        check_copy_growth();
         let has_sibling = std::mem::take(&mut self.derived_names.has_operand);
         let earlier_count = self.stable_call_count;
         // With grouping sets, PostgreSQL's second evaluation of a subquery shows: it is not NULL where the key is.

@@ -27,6 +27,7 @@ use lexer::{Token, TokenKind, Tokens};
 pub(crate) use referenced_names::{ReferencedNames, list_string_literals, list_uncast_literals};
 pub(crate) use references::{Reference, rewrite_references};
 use tidemark_catalog::DATABASE_NAME;
+use tidemark_repr::memory::check_copy_growth;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use crate::Statement;
@@ -235,6 +236,7 @@ impl<'a> Parser<'a> {
 
     /// Parses a child node with `rule`.
     fn parse_nested<T>(&mut self, rule: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<T> {
+        check_copy_growth();
         let outer_deepest = std::mem::replace(&mut self.deepest, self.depth);
         self.depth += 1;
         self.add_level()?;

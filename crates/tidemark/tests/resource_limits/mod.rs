@@ -6,6 +6,7 @@ mod checkpoints;
 mod descriptors;
 mod disks;
 mod large_cuts;
+mod large_values;
 mod memory;
 mod node_totals;
 mod recovery_memory;

@@ -50,15 +50,15 @@ async fn a_log_whose_rows_were_deleted_starts_beside_the_logs_that_took_their_me
     query_rows(&client, "CREATE TABLE staging (id int PRIMARY KEY, body text)").await;
     query_rows(&client, "CREATE TABLE shipments (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 2")
         .await;
-    insert_documents(&client, "staging", 750).await;
+    insert_documents(&client, "staging", 1000).await;
     for remainder in 0..25 {
         query_rows(&client, &format!("DELETE FROM staging WHERE id % 25 = {remainder}")).await;
     }
-    insert_documents(&client, "shipments", 750).await;
+    insert_documents(&client, "shipments", 1000).await;
     wait_until(async || find_checkpoint_bytes(&cluster).ok_or("the deletions have caused no checkpoint".into())).await;
     restart_with_ingest_limit(&mut cluster, 192, &flags);
     let client = cluster.connect(0).await;
-    wait_until_rows(&client, "SELECT (SELECT count(*) FROM staging), count(*) FROM shipments", &["0|750"]).await;
+    wait_until_rows(&client, "SELECT (SELECT count(*) FROM staging), count(*) FROM shipments", &["0|1000"]).await;
     assert_peak_within_cap(&cluster, "ingest-0", 192);
 }
 

@@ -1,5 +1,7 @@
 //! The tokens of format templates.
 
+use tidemark_repr::memory::check_growth;
+
 use tidemark_repr::SqlError;
 
 /// The patterns of date and time templates. A pattern precedes its own prefixes.
@@ -67,6 +69,7 @@ fn take_literals(template: &mut &str, tokens: &mut Vec<Token<'_>>) {
                 Some('\\') => characters.next().unwrap_or('\\'),
                 Some(other) => other,
             };
+            check_growth(size_of_val(&tokens[..]));
             tokens.push(Token::Literal { character, is_quoted: true });
         },
         first => {
@@ -80,6 +83,7 @@ fn take_literals(template: &mut &str, tokens: &mut Vec<Token<'_>>) {
 pub(super) fn split_time_template(mut template: &str) -> Vec<Token<'_>> {
     let mut tokens = Vec::new();
     while !template.is_empty() {
+        check_growth(size_of_val(&tokens[..]));
         let prefix = take_affix(&mut template, &["FM", "fm", "TM", "tm"]);
         match take_field(&mut template, TIME_PATTERNS) {
             Some(field) => tokens.push(Token::Field(Field {
@@ -98,6 +102,7 @@ pub(super) fn split_time_template(mut template: &str) -> Vec<Token<'_>> {
 pub(super) fn split_number_template(mut template: &str) -> Vec<Token<'_>> {
     let mut tokens = Vec::new();
     while !template.is_empty() {
+        check_growth(size_of_val(&tokens[..]));
         match take_field(&mut template, NUMBER_PATTERNS) {
             Some(field) => tokens.push(Token::Field(field)),
             None => take_literals(&mut template, &mut tokens),

@@ -12,11 +12,12 @@ mod nfa;
 mod prefilter;
 mod syntax;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::ops::Range;
 use std::rc::Rc;
 
+use tidemark_repr::memory::{MemoryPart, check_growth, measure_retained_bytes};
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Datum, SqlError, SqlResult, SqlState};
 
@@ -71,15 +72,30 @@ struct Cache {
 }
 
 impl Cache {
+    fn exceeds_capacity(&self, added_bytes: usize) -> bool {
+        self.estimated_bytes + SEARCH_BYTES.get() + added_bytes > MemoryPart::Patterns.bound_bytes(MAX_CACHED_BYTES)
+    }
+
+    fn clear_patterns(&mut self) {
+        *self = Self::default();
+        SEARCH_BYTES.set(0);
+    }
+
+    fn find_regex(&mut self, pattern: &str, flags: &str) -> Option<Rc<Regex>> {
+        if self.compilation_count > 1 && self.exceeds_capacity(0) {
+            self.clear_patterns();
+        }
+        Some(self.patterns.get(pattern)?.iter().find(|entry| entry.0 == flags)?.1.clone())
+    }
+
     fn insert_regex(&mut self, pattern: &str, flags: &str, regex: &Rc<Regex>) {
         let text_bytes = pattern.len() + flags.len();
         if text_bytes > MAX_CACHED_TEXT_BYTES {
             return;
         }
-        let byte_count =
-            text_bytes + STATE_BYTES * regex.nfa.get_state_count() + RANGE_BYTES * regex.nfa.count_ranges();
-        if self.compilation_count == MAX_CACHED_PATTERNS || self.estimated_bytes + byte_count > MAX_CACHED_BYTES {
-            *self = Self::default();
+        let byte_count = text_bytes + estimate_bytes(&regex.nfa);
+        if self.compilation_count == MAX_CACHED_PATTERNS || self.exceeds_capacity(byte_count) {
+            self.clear_patterns();
         }
         self.compilation_count += 1;
         self.estimated_bytes += byte_count;
@@ -89,14 +105,26 @@ impl Cache {
 
 thread_local! {
     static CACHE: RefCell<Cache> = RefCell::default();
+    /// What searches have added to the lazy DFAs of the cached patterns.
+    static SEARCH_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Runs a `search` of the library, and counts the memory that it keeps for later searches.
+fn measure_search<T>(search: impl FnOnce() -> T) -> T {
+    let (result, byte_count) = measure_retained_bytes(search);
+    SEARCH_BYTES.set(SEARCH_BYTES.get().saturating_add(byte_count));
+    result
+}
+
+/// Returns the memory of a pattern with the automaton `nfa`, before its first search.
+fn estimate_bytes(nfa: &Nfa) -> usize {
+    STATE_BYTES * nfa.get_state_count() + RANGE_BYTES * nfa.count_ranges()
 }
 
 impl Regex {
     /// Returns the compiled `pattern` from this thread's cache.
     pub fn compile(pattern: &str, flags: &str) -> SqlResult<Rc<Self>> {
-        let find_regex =
-            |compilations: &Compilations| Some(compilations.iter().find(|entry| entry.0 == flags)?.1.clone());
-        if let Some(regex) = CACHE.with_borrow(|cache| cache.patterns.get(pattern).and_then(find_regex)) {
+        if let Some(regex) = CACHE.with_borrow_mut(|cache| cache.find_regex(pattern, flags)) {
             return Ok(regex);
         }
         // Building can be suspended, and simulated threads share the cache, so it is not borrowed meanwhile.
@@ -118,6 +146,7 @@ impl Regex {
         let (ast, group_count) = syntax::parse_pattern(pattern, flags)?;
         let mut nfa = Nfa::default();
         let root = nfa.compile_detached(&ast)?;
+        check_growth(estimate_bytes(&nfa));
         let prefilter = Prefilter::build(&ast, &nfa);
         Ok(Self { nfa, root, prefilter, group_count, is_global: flags.contains('g') })
     }
@@ -218,6 +247,16 @@ mod tests {
             assert!(account.get_bytes() < 20 << 20, "{} bytes after pattern {index}", account.get_bytes());
         }
         assert!(Rc::ptr_eq(&Regex::compile("a+", "").unwrap(), &Regex::compile("a+", "").unwrap()));
+    }
+
+    #[test]
+    fn the_lazy_dfas_of_cached_patterns_count_towards_its_bound() {
+        let (account, text) = (MemoryAccount::new(MemoryKind::Buffer), build_text(30_000));
+        for index in 0..60 {
+            let pattern = format!("a[ab]{{14}}c{index}");
+            assert!(!account.charge_allocations(|| Regex::compile(&pattern, "").unwrap().is_match(&text)));
+            assert!(account.get_bytes() < 24 << 20, "{} bytes after pattern {index}", account.get_bytes());
+        }
     }
 
     #[test]

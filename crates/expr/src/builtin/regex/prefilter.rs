@@ -19,9 +19,9 @@ use regex_automata::{Input, MatchError, MatchKind, meta};
 use regex_syntax::hir::{Capture, Class, Hir, Look, Repetition};
 use tidemark_repr::work::{QUOTA, Work, charge_rows, charge_work};
 
-use super::Match;
 use super::nfa::Nfa;
 use super::syntax::{Assertion, Ast, Greediness};
+use super::{Match, measure_search};
 use crate::cost::charge_bytes;
 
 /// Bounds the memory of each cached pattern.
@@ -60,7 +60,7 @@ impl LazyDfa {
     fn find_start(&self, input: &Input<'_>) -> Result<Option<usize>, MatchError> {
         let mut cache = self.cache.borrow_mut();
         let searched_before = cache.forward().search_total_len();
-        let result = self.regex.try_search(&mut cache, input);
+        let result = measure_search(|| self.regex.try_search(&mut cache, input));
         let searched_bytes = cache.forward().search_total_len() - searched_before;
         if result.is_err() {
             cache.reset(&self.regex);
@@ -110,7 +110,7 @@ impl Prefilter {
     }
 
     fn run_long_search(&self, input: &Input<'_>) -> Result<Option<usize>, Undecided> {
-        let lazy_dfa = self.lazy_dfa.get_or_init(|| LazyDfa::build(&self.hir)).as_ref().ok_or(Undecided)?;
+        let lazy_dfa = self.lazy_dfa.get_or_init(|| measure_search(|| LazyDfa::build(&self.hir))).as_ref().ok_or(Undecided)?;
         lazy_dfa.find_start(input).map_err(|_| Undecided)
     }
 
@@ -119,14 +119,14 @@ impl Prefilter {
             return self.run_long_search(&Input::new(text)).map(|start| start.is_some());
         }
         self.charge_short_search(text.len());
-        Ok(self.regex.is_match(text))
+        Ok(measure_search(|| self.regex.is_match(text)))
     }
 
     /// Returns the first match from `start` on by Perl's rules. The search must be short.
     pub fn find_match<'a>(&self, text: &'a str, start: usize) -> Option<Match<'a>> {
         self.charge_short_search(text.len() - start);
         let mut captures = self.regex.create_captures();
-        self.regex.search_captures(&Input::new(text).range(start..), &mut captures);
+        measure_search(|| self.regex.search_captures(&Input::new(text).range(start..), &mut captures));
         let range = captures.get_match()?.range();
         Some(Match { range, groups: captures.iter().map(|span| text.get(span?.range())).collect() })
     }
@@ -138,7 +138,7 @@ impl Prefilter {
             return self.run_long_search(&input).unwrap_or(Some(start));
         }
         self.charge_short_search(text.len() - start);
-        Some(self.regex.find(input)?.start())
+        Some(measure_search(|| self.regex.find(input))?.start())
     }
 }
 

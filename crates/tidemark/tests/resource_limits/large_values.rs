@@ -1,0 +1,82 @@
+//! A statement whose intermediate values, plan or answers do not fit a node gives 53200, and the node stays within its cap.
+
+use futures::future::join_all;
+
+use crate::common::{TestCluster, query_integer, query_rows, wait_until};
+use crate::resource_limits::{assert_peak_within_cap, build_flags, insert_documents, try_statement};
+
+const LIMIT_MIB: u64 = 128;
+/// Each needs more than the cap for a `size` of 1,000,000.
+const EXPRESSIONS: [&str; 5] = [
+    "length(least(repeat('0', 60 * size), repeat('1', 60 * size), repeat('2', 60 * size)))",
+    "length(('{' || repeat('\"a\":0,', 3 * size) || '\"b\":0}')::jsonb::text)",
+    "length(replace(repeat('a', size), 'a', repeat('b', 60)))",
+    "length(lpad('a', 60 * size, 'b'))",
+    "length(to_char(timestamp '2020-01-01', repeat('MI', 10 * size)))",
+];
+
+fn start_limited_cluster(roles: &[&str], extra_flags: &[&str]) -> TestCluster {
+    let flags = Vec::from_iter(roles.iter().map(|role| format!("--set={role}.memory-limit-bytes={}", LIMIT_MIB << 20)));
+    TestCluster::start(&build_flags(&Vec::from_iter(flags.iter().map(String::as_str).chain(extra_flags.iter().copied()))))
+}
+
+#[tokio::test]
+async fn large_values_of_scans_constants_and_views_are_refused() {
+    let cluster = start_limited_cluster(&["ingest", "compute", "frontend"], &["--ingest-workers=1"]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE jobs (size int); INSERT INTO jobs VALUES (1000000)").await;
+    for expression in EXPRESSIONS {
+        assert!(!try_statement(&client, &format!("SELECT count(*) FROM jobs WHERE {expression} > 0")).await);
+        assert!(!try_statement(&client, &format!("SELECT {}", expression.replace("size", "1000000"))).await);
+    }
+    // The ingest worker evaluates the first view, and the compute worker the second.
+    for (name, input) in [("streamed", "jobs"), ("computed", "(SELECT max(size) AS size FROM jobs) largest")] {
+        query_rows(&client, &format!("CREATE MATERIALIZED VIEW {name} AS SELECT {} FROM {input}", EXPRESSIONS[0])).await;
+        assert!(!try_statement(&client, &format!("SELECT * FROM {name}")).await);
+    }
+    // The shortage is no row of the views, and values that fit are still computed.
+    query_rows(&client, "UPDATE jobs SET size = 100000").await;
+    let sql = "SELECT * FROM streamed UNION ALL SELECT * FROM computed";
+    wait_until(async || try_statement(&client, sql).await.then_some(()).ok_or("the views have stopped".into())).await;
+    assert_eq!(query_rows(&client, sql).await, ["6000000", "6000000"]);
+    let sql = "SELECT jsonb_array_length(('[' || repeat('0,', 20 * size) || '0]')::jsonb) FROM jobs";
+    assert_eq!(query_integer(&client, sql).await, 2_000_001);
+    let sql = "SELECT count(*) FROM jobs WHERE length(repeat('x', 200 * size)) > 0";
+    join_all((0..20).map(async |_| try_statement(&cluster.connect(0).await, sql).await)).await;
+    for name in ["ingest-0", "compute-0-0", "frontend-0"] {
+        assert_peak_within_cap(&cluster, name, LIMIT_MIB);
+    }
+}
+
+#[tokio::test]
+async fn a_statement_that_is_too_large_to_parse_or_to_plan_is_refused() {
+    let cluster = start_limited_cluster(&["frontend"], &["--ingest-workers=1"]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE jobs (size int); INSERT INTO jobs VALUES (7)").await;
+    let build_query = |row_count: usize| {
+        let rows = Vec::from_iter((0..row_count).map(|size| format!("({size})"))).join(",");
+        format!("SELECT count(*) FROM jobs JOIN (VALUES {rows}) sizes (size) USING (size)")
+    };
+    assert!(!try_statement(&client, &build_query(450_000)).await);
+    let sql = build_query(60_000);
+    join_all((0..8).map(async |_| try_statement(&cluster.connect(0).await, &sql).await)).await;
+    assert_eq!(query_integer(&client, &build_query(10_000)).await, 1);
+    assert_peak_within_cap(&cluster, "frontend-0", LIMIT_MIB);
+}
+
+#[tokio::test]
+async fn an_answer_that_the_frontend_cannot_keep_is_not_sent() {
+    let cluster = start_limited_cluster(&["frontend"], &["--ingest-workers=3"]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 1").await;
+    insert_documents(&client, "documents", 100).await;
+    // The answers have 200 MB, and then 40 MB.
+    for copy_count in [20, 4] {
+        let sql = format!(
+            "SELECT max(rank) FROM (SELECT rank() OVER (ORDER BY body) FROM
+                (SELECT repeat(body, {copy_count}) AS body FROM documents OFFSET 0) copies) ranks"
+        );
+        join_all((0..6).map(async |_| try_statement(&cluster.connect(0).await, &sql).await)).await;
+    }
+    assert_peak_within_cap(&cluster, "frontend-0", LIMIT_MIB);
+}
