@@ -12,7 +12,18 @@ Dropped tables are no longer loaded at all. A replica that still does not fit na
 
 **Cost.** More checkpoints after large deletions. A worker whose limit is really too low loads its other logs twice after its start.
 
-**What remains.** The limit must fit the largest state of one log since its checkpoint, with its staged chunks. The limit under which that state was written always does. A
-lower one can fit the current rows and not that state. The replica then stops and names a limit, under which it takes the smaller checkpoint.
+## A state since the checkpoint that exceeds the limit
 
-**Expected failure.** `tests/known_issues/lowered_limit_stops_replica.py`. It lowers the limit after a deletion that makes no checkpoint due.
+After the limit was lowered, it could fit the current rows of a log and not an earlier state. The replica stopped and named a higher limit.
+
+**Fix.** After a replay has failed for memory, the next one keeps all rows in a hash table in a temporary file (`row_file.rs`), and writes all changes to history files. At the latest cut it
+loads the remaining rows, as from a checkpoint whose history is on disk, and takes a checkpoint (`replica/disk_replay.rs`). The changes are resolved by the code that resolves those of sources.
+
+**Rejected.** Skipping the rows that a later entry deletes loses their history, and a key update or a partial upsert reads them. Evicting some rows of a store would add a second kind of
+absence to its write path. Replaying one hash range at a time fails for key updates across ranges.
+
+**Tests.** `the_rows_and_the_changes_equal_those_of_a_table_in_memory` (`disk_table.rs`), and `a_log_whose_earlier_rows_exceed_the_limit_starts_with_its_current_rows_and_its_history` in
+`recovery_memory.rs`. The test of deleted rows has 1,000 rows again: with 750, both states fitted its limit at once.
+
+**Cost.** Such a start fails once and waits 15 s first. It needs disk space for every row version since the checkpoint and for all changes, and several system calls for each change.
+Staged transactions stay in memory, as they do on a running worker.

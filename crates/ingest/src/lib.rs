@@ -14,6 +14,7 @@
 
 mod checkpoint;
 mod closed_replicas;
+mod disk_table;
 mod frontiers;
 mod intermediate_rows;
 mod load;
@@ -21,6 +22,7 @@ mod memory_grants;
 mod protocol;
 mod relative_changes;
 mod replica;
+mod row_file;
 mod sequential_recovery;
 mod table_writer;
 mod tables;

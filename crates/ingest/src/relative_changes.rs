@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use tidemark_protocol::write::{ADD_COPY, CLEAR, DELETE, MOVE, PartitionWrites, REMOVE_COPY};
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Datum, Diff, Key, Row, RowPacker, RowRef};
-use tidemark_store::Partition;
 
 /// The result of some changes for each key that they name. `None` deletes its row.
 pub type ResolvedRows = BTreeMap<Key, Option<Row>>;
@@ -25,9 +24,10 @@ pub fn split_change(entry: &RowRef, kind: Diff, key_length: usize) -> (Option<&R
     }
 }
 
-/// The latest rows of a store, with changes that are not applied yet.
+/// The latest rows of a table, with changes that are not applied yet.
 struct Overlay<'a> {
-    store: &'a Partition,
+    find_stored_row: &'a dyn Fn(&Key) -> Option<Row>,
+    key_columns: &'a [usize],
     rows: ResolvedRows,
     /// The size of `rows`, which have only the last version of each row.
     byte_count: usize,
@@ -35,7 +35,7 @@ struct Overlay<'a> {
 
 impl Overlay<'_> {
     fn get_row(&self, key: &Key) -> Option<Row> {
-        self.rows.get(key).cloned().unwrap_or_else(|| self.store.get_latest_row(key))
+        self.rows.get(key).cloned().unwrap_or_else(|| (self.find_stored_row)(key))
     }
 
     fn set_row(&mut self, key: Key, row: Option<Row>) {
@@ -46,7 +46,7 @@ impl Overlay<'_> {
     }
 
     fn upsert_row(&mut self, row: &RowRef) {
-        self.set_row(Key::from_columns(row, self.store.get_key_columns()), Some(row.to_row()));
+        self.set_row(Key::from_columns(row, self.key_columns), Some(row.to_row()));
     }
 
     fn delete_key(&mut self, key: &RowRef) {
@@ -74,15 +74,16 @@ fn number_copy(hash: Datum<'_>, number: u32) -> Datum<'static> {
     Datum::Uuid(key)
 }
 
-/// Returns the effect of the first changes of `writes`, which is no `CLEAR`, on the latest rows of `store`, and their number. It
+/// Returns the effect of the first changes of `writes`, which is no `CLEAR`, on the rows of `find_stored_row`, and their number. It
 /// stops once the result has `limit_count` keys, or `limit_bytes` more than its first change can need.
 pub fn resolve_changes(
-    store: &Partition,
+    find_stored_row: &dyn Fn(&Key) -> Option<Row>,
     writes: &PartitionWrites,
     limit_count: usize,
     limit_bytes: usize,
 ) -> (ResolvedRows, usize) {
-    let mut overlay = Overlay { store, rows: ResolvedRows::new(), byte_count: 0 };
+    let mut overlay =
+        Overlay { find_stored_row, key_columns: &writes.key_columns, rows: ResolvedRows::new(), byte_count: 0 };
     let (mut packer, mut change_count, mut first_bytes) = (RowPacker::new(), 0, 0);
     for (entry, kind) in &writes.changes {
         // Further updates of one large row then need no slice each, whose changelog would have all its versions.

@@ -16,7 +16,7 @@ use crate::tables::Table;
 /// The memory of the old and the new rows of a slice, apart from its last change.
 pub const SLICE_BYTES: usize = 1 << 20;
 /// The changes of a slice, a few quotas of work.
-const SLICE_CHANGE_COUNT: usize = 8192;
+pub const SLICE_CHANGE_COUNT: usize = 8192;
 /// Applying a change costs about this many operators, because it misses the cache.
 const CHANGE_COST_FACTOR: usize = 4;
 
@@ -89,8 +89,12 @@ impl TableWriter {
                 return byte_count;
             } else {
                 let change_count;
-                (self.resolved_rows, change_count) =
-                    resolve_changes(&table.store, &self.writes[0], SLICE_CHANGE_COUNT, SLICE_BYTES);
+                (self.resolved_rows, change_count) = resolve_changes(
+                    &|key| table.store.get_latest_row(key),
+                    &self.writes[0],
+                    SLICE_CHANGE_COUNT,
+                    SLICE_BYTES,
+                );
                 self.remove_changes(change_count);
             }
         }

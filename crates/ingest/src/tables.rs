@@ -12,8 +12,8 @@ use std::sync::Arc;
 use tidemark_protocol::write::{PartitionReads, PartitionWrites};
 use tidemark_repr::hash::HashSet;
 use tidemark_repr::memory::{MemoryClass, MemoryPool};
-use tidemark_repr::{Key, PartitionId, Row, RowBatchBuilder, Timestamp, UpdateBatch};
-use tidemark_store::{Columns, Partition, Selection};
+use tidemark_repr::{Key, PartitionId, Row, RowBatch, RowBatchBuilder, Timestamp, UpdateBatch};
+use tidemark_store::{Change, Columns, Partition, Selection};
 
 use crate::protocol::TableReader;
 use crate::table_writer::TableWriter;
@@ -50,6 +50,18 @@ impl Table {
     pub fn get_byte_size(&self) -> u64 {
         let stats = self.store.get_stats();
         (stats.live_bytes + stats.changelog_bytes) as u64
+    }
+
+    /// Creates an empty table whose initial contents are at `as_of`.
+    pub fn new(key_columns: Vec<usize>, as_of: Timestamp, last_write: Timestamp) -> Self {
+        let store = Arc::new(Partition::new(key_columns.clone(), as_of));
+        Self { store, key_columns, last_write, max_column_count: 0 }
+    }
+
+    /// Adds `rows` to the initial contents.
+    pub fn insert_initial_rows(&mut self, rows: &RowBatch) {
+        self.max_column_count = rows.iter().map(|(row, _)| row.count_columns()).fold(self.max_column_count, Ord::max);
+        self.store.apply_upserts(self.store.get_as_of(), rows.iter().map(|(row, _)| Change::Upsert(row)));
     }
 
     fn read_current_row(&self, key: &Key) -> Option<Row> {
@@ -234,12 +246,17 @@ impl Tables {
         self.tables.insert(partition, table);
     }
 
+    /// Removes and returns `partition`.
+    pub fn remove_table(&mut self, partition: PartitionId) -> Option<Table> {
+        self.tables.remove(&partition)
+    }
+
     /// Returns `partition`, which is created empty if it is absent.
     pub fn ensure_table(&mut self, partition: PartitionId, key_columns: &[usize]) -> &mut Table {
         self.tables.entry(partition).or_insert_with(|| {
-            let store = Partition::new(key_columns.to_vec(), 0);
-            store.advance_upper(self.upper);
-            Table { store: Arc::new(store), key_columns: key_columns.to_vec(), last_write: 0, max_column_count: 0 }
+            let table = Table::new(key_columns.to_vec(), 0, 0);
+            table.store.advance_upper(self.upper);
+            table
         })
     }
 

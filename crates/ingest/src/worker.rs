@@ -31,6 +31,8 @@ use crate::sequential_recovery::{RecoveryState, SequentialRecovery};
 const OPEN_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
 /// The same after a replica has not fitted the memory. Each attempt delays the writes of the other logs.
 const MEMORY_RETRY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(15);
+/// The least time between two replays of a log on disk. One that has failed shows that the current rows do not fit.
+const DISK_REPLAY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(600);
 /// The memory of a worker without rows, with the buffers of a replay.
 const BASE_MEMORY_BYTES: u64 = 64 << 20;
 
@@ -75,6 +77,10 @@ struct Worker {
     /// The memory that each of those replicas needs at most.
     missing_bytes: Mutex<BTreeMap<LogId, u64>>,
     recovery: Mutex<SequentialRecovery>,
+    /// The logs whose next start replays on disk, because their last replay has not fitted the memory.
+    disk_replay_logs: Mutex<BTreeSet<LogId>>,
+    /// When each log was last added to those.
+    disk_replay_times: Mutex<BTreeMap<LogId, Instant>>,
 }
 
 /// Runs the worker until a replica violates an invariant or another process supersedes it.
@@ -123,6 +129,8 @@ pub async fn run_worker(node: NodeContext, config: Config) -> anyhow::Result<()>
         retry_times: RwLock::default(),
         missing_bytes: Mutex::default(),
         recovery: Mutex::default(),
+        disk_replay_logs: Mutex::default(),
+        disk_replay_times: Mutex::default(),
     });
     let (router, administered) = (worker.clone(), worker.clone());
     let handle_admin_request = move |request| std::future::ready(administered.handle_admin_request(&request));
@@ -223,11 +231,23 @@ impl Worker {
         let mut message = format!("{error:#}");
         if is_memory_failure(error) {
             self.retry_times.write().insert(log, Instant::now() + MEMORY_RETRY_INTERVAL);
+            if matches!(state, Some(RecoveryState::Loading { .. })) {
+                self.schedule_disk_replay(log);
+            }
             message +=
                 &format!("; the replica needs up to --memory-limit-bytes={}", self.estimate_limit_bytes(log).await);
         }
         self.record_storage_error(log, message);
         self.stop_replica(log).await;
+    }
+
+    fn schedule_disk_replay(&self, log: LogId) {
+        let mut times = self.disk_replay_times.lock();
+        times.retain(|_, scheduled_at| scheduled_at.elapsed() < DISK_REPLAY_INTERVAL);
+        times.entry(log).or_insert_with(|| {
+            self.disk_replay_logs.lock().insert(log);
+            Instant::now()
+        });
     }
 
     /// Estimates the limit under which all replicas fit, after that of `failed_log` has not. For one that does not serve, it
@@ -386,7 +406,9 @@ impl Worker {
             Err(error) => return Err(anyhow::Error::new(error).context(format!("cannot open log {log}"))),
         };
         self.clear_storage_error(log);
-        let replica = ReplicaHandle::start(self.context.clone(), log, descriptor.created_at, group);
+        let replay_directory =
+            self.disk_replay_logs.lock().remove(&log).then(|| self.log_directory.join(log.to_string()));
+        let replica = ReplicaHandle::start(self.context.clone(), log, descriptor.created_at, group, replay_directory);
         self.replicas.write().insert(log, replica);
         tracing::info!(%log, "started a log replica");
         Ok(())

@@ -9,14 +9,13 @@ mod stored;
 mod tests;
 
 use std::io::{BufReader, Read, Write};
-use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use tidemark_consensus::Error as ConsensusError;
 use tidemark_consensus::disk::{Format, Stored, encode_value};
 use tidemark_dataplane::ChangeSpill;
 use tidemark_repr::{PartitionId, RowBatch, SqlResult, Timestamp, UpdateBatch};
-use tidemark_store::{Change, ChangeReader, Partition, Scan, Selection};
+use tidemark_store::{ChangeReader, Partition, Scan, Selection};
 use tidemark_timeline::{Compaction, HoldKind};
 
 use self::stored::{HistoryHeader, StoredChanges, StoredHeader, StoredRows, TableHeader};
@@ -138,6 +137,12 @@ pub trait LoadPolicy {
     /// Returns whether `rows`, or changes, of `partition` are loaded.
     fn admit_rows(&mut self, partition: PartitionId, rows: &RowBatch) -> bool;
 
+    /// Keeps admitted `rows` of `partition`, by default in its `table`.
+    fn store_rows(&mut self, _: PartitionId, table: &mut Table, rows: &RowBatch) -> std::io::Result<()> {
+        table.insert_initial_rows(rows);
+        Ok(())
+    }
+
     /// Blocks until more may be loaded, or fails with 53200.
     fn wait_for_memory(&self) -> SqlResult<()>;
 
@@ -193,18 +198,15 @@ impl<Input: Read> CheckpointReader<Input> {
         while let Some(header) = self.frames.read_frame::<Option<TableHeader>>()? {
             let TableHeader { partition, key_columns, last_write } = header;
             let partition = PartitionId::from(partition);
-            let store = Partition::new(key_columns.clone(), upper - 1);
-            let mut max_column_count = 0;
+            let mut table = Table::new(key_columns, upper - 1, last_write);
             while let Some(StoredRows { rows }) = self.frames.read_frame()? {
                 let rows = RowBatch::from_parts(rows);
-                if !policy.admit_rows(partition, &rows) {
-                    continue;
+                if policy.admit_rows(partition, &rows) {
+                    policy.wait_for_memory()?;
+                    policy.store_rows(partition, &mut table, &rows).map_err(ConsensusError::Storage)?;
                 }
-                policy.wait_for_memory()?;
-                max_column_count = rows.iter().map(|(row, _)| row.count_columns()).fold(max_column_count, Ord::max);
-                store.apply_upserts(upper - 1, rows.iter().map(|(row, _)| Change::Upsert(row)));
             }
-            tables.insert_table(partition, Table { store: Arc::new(store), key_columns, last_write, max_column_count });
+            tables.insert_table(partition, table);
         }
         for (partition, table) in tables.iter() {
             self.load_history(partition, &table.store, policy)?;

@@ -96,6 +96,11 @@ impl Checkpointer {
         self.running.is_empty() && !self.is_overdue && !self.has_freed_rows
     }
 
+    /// Makes a checkpoint due.
+    pub fn request_checkpoint(&mut self) {
+        self.is_overdue = true;
+    }
+
     /// Counts tables of `byte_count` bytes that were dropped.
     pub fn record_drops(&mut self, byte_count: u64) {
         self.growth.dropped_bytes += byte_count;

@@ -22,6 +22,7 @@ use tokio::sync::broadcast;
 use tokio::time::Instant;
 
 use super::ReplicaContext;
+use super::disk_replay::DiskReplay;
 use super::memory_bounds::BoundedLoader;
 use crate::checkpoint::{CheckpointHeader, CheckpointReader};
 use crate::protocol::{BatchDecoder, CutEntry, LogCut, Record};
@@ -42,6 +43,8 @@ pub(super) struct CutStep {
 pub(super) struct LoadedCheckpoint {
     pub header: CheckpointHeader,
     pub tables: Tables,
+    /// It has the rows of `tables`, if it is set.
+    pub disk_replay: Option<DiskReplay>,
     pub file_bytes: u64,
     /// The size of its tables that have been dropped. They are not loaded.
     pub dropped_bytes: u64,
@@ -51,7 +54,7 @@ pub(super) struct LoadedCheckpoint {
 
 pub(super) enum ReplicaInput {
     Cut(CutStep),
-    Checkpoint(LoadedCheckpoint),
+    Checkpoint(Box<LoadedCheckpoint>),
 }
 
 /// A range of entries.
@@ -306,11 +309,17 @@ impl CutReader {
         }
         // This metadata has every table of the checkpoint, unless it was dropped.
         self.context.worker.control.wait_for_metadata(reader.header.metadata_version).await;
-        let mut loader = BoundedLoader { context: self.context.clone(), dropped_bytes: 0 };
-        let load_tables = move || reader.load_tables(&mut loader).map(|loaded| (loaded, loader.dropped_bytes));
-        let ((header, tables), dropped_bytes) = spawn_blocking(load_tables).await??;
+        let context = self.context.clone();
+        let load_tables = move || {
+            let mut loader =
+                BoundedLoader { disk_replay: DiskReplay::start_if_required(&context)?, context, dropped_bytes: 0 };
+            reader.load_tables(&mut loader).map(|loaded| (loaded, loader))
+        };
+        let ((header, tables), BoundedLoader { dropped_bytes, disk_replay, .. }) =
+            spawn_blocking(load_tables).await??;
         tracing::info!(log = %self.context.log, timestamp, file_bytes, is_local, "loaded a checkpoint");
         (self.timestamp, self.next_index) = (timestamp, header.state.get_next_index());
-        Ok(Some(ReplicaInput::Checkpoint(LoadedCheckpoint { header, tables, file_bytes, dropped_bytes, is_local })))
+        let checkpoint = LoadedCheckpoint { header, tables, disk_replay, file_bytes, dropped_bytes, is_local };
+        Ok(Some(ReplicaInput::Checkpoint(Box::new(checkpoint))))
     }
 }

@@ -11,6 +11,8 @@ use crate::memory_grants::ROW_OVERHEAD_BYTES;
 pub(super) struct InputSizes {
     row_count: AtomicU64,
     byte_count: AtomicU64,
+    /// The slices of a replay on disk.
+    slice_count: AtomicU64,
 }
 
 impl InputSizes {
@@ -19,8 +21,13 @@ impl InputSizes {
         self.byte_count.fetch_add(rows.get_byte_size() as u64, Ordering::Relaxed);
     }
 
-    pub fn get_byte_count(&self) -> u64 {
-        self.byte_count.load(Ordering::Relaxed)
+    pub fn record_progress(&self) {
+        self.slice_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Returns a number that grows with each input and each slice.
+    pub fn get_progress(&self) -> u64 {
+        self.byte_count.load(Ordering::Relaxed) + self.slice_count.load(Ordering::Relaxed)
     }
 
     /// Returns the memory of `file_bytes` of such rows, if none replaces another.

@@ -20,6 +20,7 @@ use tidemark_store::Partition;
 use tokio::time::Instant;
 
 use super::ReplicaContext;
+use super::disk_replay::DiskReplay;
 use crate::checkpoint::LoadPolicy;
 use crate::intermediate_rows::IntermediateRowFilter;
 use crate::memory_grants::ROW_OVERHEAD_BYTES;
@@ -35,7 +36,7 @@ pub(super) fn get_memory_timeout(is_served: bool) -> std::time::Duration {
 }
 
 /// Blocks until the worker has memory for cuts, or fails with 53200.
-fn wait_for_memory(is_served: bool) -> SqlResult<()> {
+pub(super) fn wait_for_memory(is_served: bool) -> SqlResult<()> {
     let mut deadline = None;
     while let Err(error) = MemoryPool::get_current().check_allocation(MemoryClass::Cut, 0) {
         if Instant::now() >= *deadline.get_or_insert_with(|| Instant::now() + get_memory_timeout(is_served)) {
@@ -147,6 +148,8 @@ pub(super) struct BoundedLoader {
     pub context: Arc<ReplicaContext>,
     /// The size of the rows and the history that were skipped.
     pub dropped_bytes: u64,
+    /// Takes all rows, if it is set.
+    pub disk_replay: Option<DiskReplay>,
 }
 
 impl LoadPolicy for BoundedLoader {
@@ -159,12 +162,20 @@ impl LoadPolicy for BoundedLoader {
         true
     }
 
+    fn store_rows(&mut self, partition: PartitionId, table: &mut Table, rows: &RowBatch) -> std::io::Result<()> {
+        match &mut self.disk_replay {
+            Some(replay) => replay.insert_rows(partition, &table.key_columns, rows)?,
+            None => table.insert_initial_rows(rows),
+        }
+        Ok(())
+    }
+
     fn wait_for_memory(&self) -> SqlResult<()> {
         wait_for_memory(false)
     }
 
     fn try_start_spill(&mut self, partition: PartitionId, since: Timestamp) -> Option<ChangeSpill> {
-        must_spill(&self.context, MemoryClass::Spillable)
+        (self.disk_replay.is_some() || must_spill(&self.context, MemoryClass::Spillable))
             .then(|| self.context.worker.host.start_spill(partition, since))
     }
 }

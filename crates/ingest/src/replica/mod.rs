@@ -8,6 +8,7 @@ mod checkpoint_policy;
 mod checkpointer;
 mod cut_reader;
 mod discarded_cuts;
+mod disk_replay;
 mod input_sizes;
 mod leadership;
 mod membership;
@@ -18,6 +19,7 @@ mod stalled_writer;
 mod takeover;
 mod write_admission;
 
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -35,6 +37,7 @@ use tokio::time::Instant;
 
 use self::checkpointer::Checkpointer;
 use self::cut_reader::{CutReader, CutStep, ReplicaInput};
+use self::disk_replay::DiskReplay;
 use self::input_sizes::InputSizes;
 use self::leadership::Leadership;
 pub use self::row_peaks::RowPeaks;
@@ -42,6 +45,7 @@ use self::served_tables::ServedTables;
 use self::stalled_writer::StalledWriter;
 use crate::protocol::{CutRecorder, LogState};
 use crate::sequential_recovery::RecoveryState;
+use crate::tables::Tables;
 use crate::worker::WorkerContext;
 
 /// The most requests that are taken in before the next log entry is assembled.
@@ -65,6 +69,8 @@ struct ReplicaContext {
     /// The coordinators are known to have discarded the cuts through this time.
     discarded_timestamp: AtomicU64,
     input_sizes: InputSizes,
+    /// Where a [`DiskReplay`] keeps the rows, until it has ended.
+    replay_directory: Mutex<Option<PathBuf>>,
     /// `None` until the tables have been served.
     recovery_state: Mutex<Option<RecoveryState>>,
 }
@@ -85,8 +91,15 @@ pub struct ReplicaHandle {
 }
 
 impl ReplicaHandle {
-    /// Starts the replica of `log`, which was empty at the cut `created_at`.
-    pub fn start(worker: Arc<WorkerContext>, log: LogId, created_at: Timestamp, group: Group) -> Self {
+    /// Starts the replica of `log`, which was empty at the cut `created_at`. With a `replay_directory`, it keeps its rows there
+    /// until it has reached the latest cut.
+    pub fn start(
+        worker: Arc<WorkerContext>,
+        log: LogId,
+        created_at: Timestamp,
+        group: Group,
+        replay_directory: Option<PathBuf>,
+    ) -> Self {
         let context = Arc::new(ReplicaContext {
             worker,
             log,
@@ -97,6 +110,7 @@ impl ReplicaHandle {
             recoverable_timestamp: watch::Sender::new(0),
             discarded_timestamp: AtomicU64::new(0),
             input_sizes: InputSizes::default(),
+            replay_directory: Mutex::new(replay_directory),
             recovery_state: Mutex::default(),
         });
         let (requests, request_receiver) = mpsc::unbounded_channel();
@@ -147,7 +161,7 @@ impl ReplicaHandle {
     /// Returns how far the replica has come since its start.
     pub fn get_recovery_state(&self) -> RecoveryState {
         let applied_timestamp = self.context.applied_timestamp.load(Ordering::Relaxed);
-        let progress = applied_timestamp + self.context.input_sizes.get_byte_count();
+        let progress = applied_timestamp + self.context.input_sizes.get_progress();
         self.context.recovery_state.lock().unwrap_or(RecoveryState::Loading { progress })
     }
 
@@ -229,6 +243,7 @@ impl Replica {
     }
 
     async fn run(mut self, mut requests: mpsc::UnboundedReceiver<(WriteOperation, Responder)>) -> anyhow::Result<()> {
+        self.tables.replace_tables(Tables::default(), DiskReplay::start_if_required(&self.context)?, 0);
         let mut inputs = pin!(CutReader::new(self.context.clone(), self.state.get_timestamp()).into_stream());
         let group = self.context.group.clone();
         let (mut status, mut closed) = (group.watch_status(), pin!(group.wait_until_closed()));
@@ -338,7 +353,7 @@ impl Replica {
                 self.checkpointer.record_restore(&checkpoint);
                 self.state = checkpoint.header.state;
                 self.cuts = CutRecorder::new(self.state.get_timestamp());
-                self.tables.replace_tables(checkpoint.tables, checkpoint.dropped_bytes);
+                self.tables.replace_tables(checkpoint.tables, checkpoint.disk_replay, checkpoint.dropped_bytes);
                 Ok(())
             }
         }
@@ -355,6 +370,10 @@ impl Replica {
         let effects = self.state.apply_cut(timestamp, head, entries.records, commits, min_catalog_version)?;
         let change_count = effects.writes.values().flatten().map(|writes| writes.changes.len() as u64).sum();
         self.tables.apply_writes(timestamp, effects.writes).await?;
+        if is_latest && self.tables.finish_disk_replay(self.state.get_upper() - 1)? {
+            // The next start then needs no disk for its rows.
+            self.checkpointer.request_checkpoint();
+        }
         self.tables.advance_upper(self.state.get_upper(), is_latest);
         self.leadership.record_cut(&effects.outcomes);
         self.context.applied_timestamp.store(timestamp, Ordering::Relaxed);

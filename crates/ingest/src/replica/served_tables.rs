@@ -10,6 +10,7 @@ use tidemark_runtime::pool::{self, Priority, Task};
 use tidemark_store::Retention;
 
 use super::ReplicaContext;
+use super::disk_replay::DiskReplay;
 use super::memory_bounds::{BoundedWriter, Registrations};
 use crate::protocol::{TableReader, is_bulk_write};
 use crate::tables::{AppliedBulkWrite, CutWrites, Tables};
@@ -26,6 +27,8 @@ pub(super) type BulkResult = anyhow::Result<(AppliedBulkWrite, Registrations)>;
 pub(super) struct ServedTables {
     context: Arc<ReplicaContext>,
     tables: Tables,
+    /// It has the rows of `tables`, if it is set.
+    disk_replay: Option<DiskReplay>,
     /// The jobs that have the detached partitions of `tables`, and their registrations.
     bulk_writes: FuturesUnordered<Task<BulkResult>>,
     registrations: Registrations,
@@ -47,6 +50,7 @@ impl ServedTables {
         Self {
             context,
             tables: Tables::default(),
+            disk_replay: None,
             bulk_writes: FuturesUnordered::new(),
             registrations: Registrations::new(),
             catalog: None,
@@ -77,13 +81,20 @@ impl ServedTables {
     }
 
     /// Switches to the `tables` of a checkpoint, whose dropped tables had `dropped_bytes`.
-    pub fn replace_tables(&mut self, tables: Tables, dropped_bytes: u64) {
+    pub fn replace_tables(&mut self, tables: Tables, disk_replay: Option<DiskReplay>, dropped_bytes: u64) {
+        self.disk_replay = disk_replay;
         self.dropped_bytes += dropped_bytes;
         self.registrations.clear();
         self.catalog = None;
         self.bulk_writes.clear();
         self.replayed_bytes = tables.iter().map(|(partition, _)| tables.get_history_bytes(partition)).sum();
         self.tables = tables;
+    }
+
+    /// Ends a replay on disk at the applied time `as_of`. Returns whether there was one.
+    pub fn finish_disk_replay(&mut self, as_of: Timestamp) -> anyhow::Result<bool> {
+        let Some(replay) = self.disk_replay.take() else { return Ok(false) };
+        replay.load_tables(&mut self.tables, as_of).map(|()| true)
     }
 
     /// Returns whether the next cut may be applied.
@@ -114,6 +125,10 @@ impl ServedTables {
         let skipped =
             writes.extract_if(.., |partition, _| metadata.get_log(*partition).is_none()).flat_map(|(_, writes)| writes);
         self.dropped_bytes += skipped.map(|writes| writes.changes.get_byte_size() as u64).sum::<u64>();
+        if let Some(replay) = &mut self.disk_replay {
+            let apply = |(partition, writes)| replay.apply_writes(&mut self.tables, partition, timestamp, writes);
+            return writes.into_iter().try_for_each(apply);
+        }
         let is_blocked = |(partition, writes): (&PartitionId, &Vec<_>)| {
             (self.tables.is_draining() || self.tables.is_detached(*partition)) && is_bulk_write(writes, uncut_bytes)
         };
@@ -177,6 +192,7 @@ impl ServedTables {
 
     /// Completes the times below `upper`. `is_latest` is false while cuts are replayed.
     pub fn advance_upper(&mut self, upper: Timestamp, is_latest: bool) {
+        assert!(self.disk_replay.is_none() || !is_latest, "the tables would be served without their rows");
         // Also during a replay: a dropped table, whose writes were skipped, must not advance.
         if is_latest || self.is_served() {
             self.follow_catalog(upper);

@@ -45,7 +45,8 @@ async fn a_checkpoint_whose_history_exceeds_the_limit_loads_with_all_of_it() {
 #[tokio::test]
 async fn a_log_whose_rows_were_deleted_starts_beside_the_logs_that_took_their_memory() {
     let flags = [NO_CHECKPOINTS, "--set=coordinator.default-history=1s"];
-    let mut cluster = start_with_ingest_limit(192, &flags);
+    // Under the limit of the restart, the last rows would be near the threshold for writes.
+    let mut cluster = start_with_ingest_limit(256, &flags);
     let client = cluster.connect(0).await;
     query_rows(&client, "CREATE TABLE staging (id int PRIMARY KEY, body text)").await;
     query_rows(&client, "CREATE TABLE shipments (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 2")
@@ -60,6 +61,29 @@ async fn a_log_whose_rows_were_deleted_starts_beside_the_logs_that_took_their_me
     let client = cluster.connect(0).await;
     wait_until_rows(&client, "SELECT (SELECT count(*) FROM staging), count(*) FROM shipments", &["0|1000"]).await;
     assert_peak_within_cap(&cluster, "ingest-0", 192);
+}
+
+#[tokio::test]
+async fn a_log_whose_earlier_rows_exceed_the_limit_starts_with_its_current_rows_and_its_history() {
+    // A checkpoint follows the first 1,000 rows, and the deletions free too little for another.
+    let mut cluster = start_with_ingest_limit(2048, &["--set=ingest.checkpoint-bytes=60000000"]);
+    let client = cluster.connect(0).await;
+    let options = "PARTITION BY HASH (id) PARTITIONS 1 WITH (RETAIN HISTORY FOR '1h')";
+    query_rows(&client, &format!("CREATE TABLE documents (id int PRIMARY KEY, body text) {options}")).await;
+    insert_documents(&client, "documents", 1500).await;
+    let timestamp = query_integer(&client, "SELECT mz_now()").await;
+    query_rows(&client, "DELETE FROM documents WHERE id % 9 < 4; UPDATE documents SET body = 'new' WHERE id = 5").await;
+    let digest = "SELECT count(*), sum(id), sum(length(body) * ascii(body)) FROM documents";
+    let old_digest = format!("{digest} AS OF {timestamp}");
+    let expected = [query_rows(&client, digest).await, query_rows(&client, &old_digest).await];
+    restart_with_ingest_limit(&mut cluster, 136, &[]);
+    wait_until_rows(&cluster.connect(0).await, digest, &[&expected[0][0]]).await;
+    assert_peak_within_cap(&cluster, "ingest-0", 136);
+    // The rows of the earlier time need more memory.
+    restart_with_ingest_limit(&mut cluster, 2048, &[]);
+    let client = cluster.connect(0).await;
+    wait_until_rows(&client, digest, &[&expected[0][0]]).await;
+    wait_until_rows(&client, &old_digest, &[&expected[1][0]]).await;
 }
 
 #[tokio::test]
