@@ -66,6 +66,11 @@ check_known_issues() {
     "$LINTERS/bin/python" tests/known_issues/run.py "$BINARY" --parallel 4
 }
 
+# The short form of a load that keeps nodes near their memory limit. It kills each one that exceeds the documented cap.
+check_memory_caps() {
+    FAULTS=1 LOAD_SECONDS=20 "$LINTERS/bin/python" -B tests/overload/pressure_load.py "$BINARY"
+}
+
 # Whole clusters in the simulator. Every tenth seed runs twice, and must have the same trace.
 run_simulator() {
     cargo test --quiet --locked --target-dir target/planted --package tidemark-runtime --features simulation --lib simulation
