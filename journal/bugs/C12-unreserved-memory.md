@@ -22,13 +22,27 @@
 **Rejected, for constants.** A count in the binder misses what the optimizer and the binding of parameters fold. Never folding a large
 result would parse `$1::jsonb` again for each row. The count is kept with the work meter, whose scope is the computation.
 
-**Not covered.** Lookup keys are not reserved while their peeks wait, and folded constants not at all, so both are bounded per statement
-only. The lazy DFAs of cached patterns are bounded by their number alone.
-
 **Cost.** A `COPY` reserves more than before if its table has large defaults. A pattern above 1 MiB is compiled for each row.
 
 **Tests.** `copied_rows_are_reserved_while_they_are_built`, `an_upsert_and_a_window_stop_before_they_have_built_all_values`
 and `lookup_keys_and_the_parameters_of_portals_are_reserved`
 (resource_limits), `a_statement_folds_a_bounded_total_of_large_constants` and `the_cache_is_bounded_in_bytes` (tidemark-expr).
 
-**Expected failure.** `tests/known_issues/large_values_exceed_memory_limit.py`. Parsing 10 MB of JSON takes an ingest worker with a limit of 128 MiB to 255 MiB.
+## Parsing, planning and regular expressions
+
+Parsing 10 MB of JSON took an ingest worker with a limit of 128 MiB to 255 MiB. These now run under the guard of [C250](C250-large-values-exceed-the-memory-limit.md).
+
+| Memory | Now |
+|---|---|
+| A `jsonb` array had one string for each element | It is written in one pass, and that document takes the worker to 93 MiB |
+| A cast of an array collected all its elements | It packs them one by one |
+| The members of an object, the syntax tree and the plan | Their loops require room for half of what the computation has allocated, up to 64 MiB |
+| The lazy DFAs of cached patterns | They count towards the cache, which has at most 1/32 of the limit per thread |
+
+**Tests.** `resource_limits/large_values.rs`, and `the_lazy_dfas_of_cached_patterns_count_towards_its_bound` (tidemark-expr).
+
+**What remains.** Every node holds the catalog, which only its fixed limit of 128 MiB bounds. The leader does not know the limits of the other nodes, and a node cannot refuse a committed
+change. A bound from the leader's own limit would refuse ordinary catalogs under `tidemark up`, whose coordinators have the smallest share, and protect no other role.
+With views of 1 MB, the leader passed 160 MiB at the fourth, and each coordinator grew by 8 MiB for each further one.
+
+**Expected failure.** `tests/known_issues/large_catalog_exceeds_memory_limit.py`.

@@ -20,4 +20,12 @@ second still delays others.
 **Tests.** `expensive_web_logins_block_neither_sessions_nor_other_roles`, `silent_sockets_are_evicted_for_a_login`,
 `incomplete_requests_are_evicted_for_a_readiness_probe`.
 
-**Expected failure.** `tests/known_issues/disconnect_behind_pipeline_keeps_hold.py`. It covers the disconnect behind a pipeline. The delay of logins depends on the speed of the machine, and has no script.
+## A disconnect behind full socket buffers
+
+The client's kernel sends its close only after its unsent data, so a waiting statement kept its holds for minutes.
+
+**Fix.** After 3 s of waiting with a full input buffer, the session sends an unchanged `ParameterStatus`, which the protocol allows at any time. A closed socket answers with a reset.
+
+**Test.** `a_disconnect_behind_full_socket_buffers_ends_the_session`.
+
+**No expected failure.** The remaining delay of logins depends on the speed of the machine, and needs a client that opens connections faster than the server closes them.

@@ -23,8 +23,7 @@ sources at once, within 256 MiB per worker. The same run takes 590 MiB.
 the shared scans of hundreds of small views, because no size is known then. A slot that expires bounds no memory.
 
 **Still open.** Each source of each view still has its window of 1 MiB and one message of up to 1 MiB, or of the fan-out. A view's share of a large
-timestamp expires after 10 s, so slower steps add up by 256 MiB per 10 s. Two views whose snapshots never end keep both slots, and then block
-rebuilds with more than 128 MiB of input that miss the budget.
+timestamp expires after 10 s, so slower steps add up by 256 MiB per 10 s.
 
 **Cost.** A restart with more than 256 MiB of snapshots scans once per view for the rest, three views at a time. A bulk write reaches many filtered views
 later, because the bound counts its size before the filter. A large timestamp takes one more round trip. The stream protocol has two new messages.
@@ -57,4 +56,17 @@ These are single runs of debug builds on a shared machine.
 The announcement, the admission and the measuring pass are gone: journal/decisions/work-classes.md. The consumer's budget remains, and so do the tests in
 `resource_limits`, with their limits. `a_large_timestamp_is_sent_in_chunks_within_the_credit` replaces the test of the announcement.
 
-**Expected failure.** `tests/known_issues/endless_snapshots_block_other_views.py`. It covers the endless snapshots, on a worker whose small memory limit lowers the budget to 32 MiB.
+## Endless snapshots
+
+Two views whose snapshots never ended kept both slots, and blocked every rebuild above the budget.
+
+**Fix.** The slot of a snapshot that has been computed for 10 s expires while the node uses at most half of its limit. The pool now bounds the memory that an expiring slot did not.
+
+**Cost.** A snapshot above half of the limit can get 53200 and a retry, where it would have waited for two slow ones.
+
+**Test.** `endless_snapshots_in_all_slots_do_not_block_another_one` (`resource_limits/memory/views.rs`).
+
+**What remains.** Two slow scans keep the slots of their size class in the same way, until their statements end. An expiry was not added: the scans behind them are bounded only by the pool, which fails
+them after 5 s instead of queuing them.
+
+**Expected failure.** `tests/known_issues/slow_scans_block_other_scans.py`.

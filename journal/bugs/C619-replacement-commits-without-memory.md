@@ -12,8 +12,16 @@
 
 **Cost.** None.
 
-**Remainder.** The original case passed in one of two runs. In the other, on an overloaded machine, the statement succeeded and 5 of 23 reads gave 53200, because the worker had stopped a generation that
-served. The logs of that run are not kept. Reading `compute/src/view_memory.rs` gives two candidates: a staged build is not registered while it loads its snapshots, so a shortage
-then stops the serving generation; and after the commit, the ended generation has the same priority as its successor. Registering staged builds first, and stopping ended generations first, would address them. Neither was tried.
+## A shortage stopped the serving generation
 
-**No expected failure.** The original case was repeated three times on a busy machine with f5b7a5d5. Each statement gave 53200, and no read failed. The remainder needs the shortage to begin in one phase of the build, which no client can force.
+The original case passed in one of two runs. In the other, on an overloaded machine, the statement succeeded and 5 of 23 reads gave 53200, because the worker had stopped a generation that
+served. The logs of that run are not kept, and three later runs did not show it: the shortage must begin in one phase of the build, which no client can force.
+
+**Cause,** by reading. A staged build was not registered while it loaded its snapshots, so a shortage stopped the serving generation. After the commit, the ended generation had the same priority as its successor.
+
+**Fix.** A pending build that receives its snapshots fails after 0.5 s above the limit, and one that computes fails by its own checks. Serving views stop only 5 s into such a shortage, or 2 steps above the limit.
+An ended generation without retained history stops first.
+
+**Test.** `a_shortage_stops_a_pending_build_before_a_serving_view` (`view_memory.rs`). No test covers the order of ended generations.
+
+**Cost.** In a shortage, a transaction from before a replacement can get 53200 where a larger view would have stopped.

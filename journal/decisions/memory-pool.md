@@ -60,7 +60,7 @@ The cost of the allocator's total was not measured. It is one thread-local compa
 ## Not covered
 
 - Coordinators measure their memory, but nothing reacts: the catalog has its own bounds.
-- A message is allocated when it arrives, and a statement is parsed and planned before it asks the pool.
+- A message that does not fit is still allocated, one at a time ([C250](../bugs/C250-large-values-exceed-the-memory-limit.md)).
 - The snapshots of a view's inputs must fit its worker whole, also for a small aggregate.
 - `DELETE` fetches whole rows although it needs only keys.
 - A shortage on a compute worker delays no writer. It spills, refuses and then stops a view.

@@ -15,7 +15,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::definition_gate::DefinitionGate;
 use crate::error_set::ErrorSet;
-use crate::hydration::snapshot_budget::ReceivedSnapshot;
+use crate::hydration::snapshot_budget::{ReceivedSnapshot, expire_slot};
 use crate::hydration::snapshot_start::SnapshotStart;
 use crate::hydration::{PoolExecutor, SnapshotWriter, append_batch};
 use crate::idle::IdleView;
@@ -356,6 +356,7 @@ impl Pipeline {
         let input_bytes: usize = inputs.as_slice().iter().map(|update| update.batch.get_byte_size()).sum();
         let worker = self.worker.clone();
         let _admission = worker.hydration_queue.wait_for_admission(input_bytes).await;
+        let _slot = self.snapshot_slot.take().map(expire_slot);
         let parallel_slot = store.and_then(|_| worker.hydration_queue.try_acquire_parallel_slot(input_bytes));
         let granted_bytes = if self.has_total_limit { worker.view_memory.get_build_limit_bytes() } else { usize::MAX };
         let snapshot_limits = Limits::new(self.limits.memory_limit_bytes.min(granted_bytes));
@@ -382,7 +383,6 @@ impl Pipeline {
         check_output(&rest, MemoryClass::Query, 1)?;
         self.dataflow.set_limits(self.limits.clone());
         self.input.get_stream().release_snapshot_budget();
-        self.snapshot_slot = None;
         if self.is_copy {
             // The changes of a view stay consolidated, and no consumer expects that of a table's.
             self.dataflow.skip_consolidation_of_single_batches();

@@ -39,7 +39,7 @@ use crate::load::LoadMeter;
 use crate::pipeline::{Pipeline, PipelineError};
 use crate::skipping::Skipper;
 use crate::transaction_snapshots::serve_snapshot_requests;
-use crate::view_memory::{Registration, Usage};
+use crate::view_memory::{PendingBuild, Registration, Usage};
 use crate::worker::Worker;
 
 /// The delays before a view that exceeded a limit is rebuilt.
@@ -378,12 +378,14 @@ impl View {
         // Reads park at a partition that is registered, which needs its time.
         let fixed_partition = movable_view.is_none().then(|| self.register_partition(as_of));
         let get_partition = |as_of| Arc::new(fixed_partition.unwrap_or_else(|| self.register_partition(as_of)));
+        let pending_build = self.is_pending().then(|| self.worker.view_memory.register_pending_build());
         let mut pipeline = Pipeline::open(self, SnapshotStart { as_of, movable_view })?;
         let hydration_guard = self.worker.hydrating_views.subscribe();
         let inputs = pipeline.inputs.clone();
         let mut advance = tokio::select! {
             advance = pipeline.receive_advance() => advance?,
             error = self.wait_for_newer_input(inputs) => return Err(error.into()),
+            error = self.wait_for_build_shortage(pending_build.as_ref()) => return Err(error.into()),
         };
         let as_of = if planted::is_active("start-before-snapshot") { as_of } else { pipeline.as_of };
         let partition = get_partition(as_of);
@@ -391,6 +393,7 @@ impl View {
         pipeline.load_snapshot(&mut advance, Some(partition.get_store())).await?;
         pipeline.record_state(&mut self.meter.lock());
         let mut memory = self.register_memory(&partition)?;
+        drop(pending_build);
         let mut backlog_timer = BacklogTimer::new(started_at.elapsed());
         let total_ms = started_at.elapsed().as_millis();
         tracing::info!(view = %self.item.name, partition = self.partition.index, as_of, transfer_ms, total_ms, "hydrated the view");
@@ -483,12 +486,21 @@ impl View {
         })
     }
 
-    /// Returns whether the partition's generation has not taken over yet, and no archive needs its changes.
+    /// Returns once `build` must stop for lack of memory.
+    async fn wait_for_build_shortage(&self, build: Option<&PendingBuild<'_>>) -> SqlError {
+        match build {
+            Some(build) => build.wait_for_shortage().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Returns whether the partition's generation has not taken over yet or has ended, and no archive needs its changes.
     fn is_pending(&self) -> bool {
         let metadata = self.worker.control.get_metadata();
+        let current_id = metadata.layouts.get(&self.item.id).map(|layout| layout.get_current().id);
         metadata.get_generation(self.partition).is_some_and(|generation| {
             generation.is_staged()
-                || generation.valid_from.is_none()
+                || Some(generation.id) != current_id
                     && metadata.catalog.get_item(self.item.id).is_some_and(|item| item.get_retain_history_ms() == 0)
         })
     }

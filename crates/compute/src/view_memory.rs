@@ -8,15 +8,18 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use tidemark_repr::memory::{MemoryClass, MemoryKind, NodeMemory};
 use tidemark_repr::{PartitionId, SqlError, SqlResult, SqlState};
+use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 use tokio::sync::oneshot;
 
 /// No view stops unless the node exceeds its limit at more consecutive checks than this.
 const TOLERATED_SHORTAGE_COUNT: usize = 5;
+/// The same if a pending partition has loaded its snapshot meanwhile. Such a build fails by itself in a shortage, and frees its memory.
+const TOLERATED_BUILD_SHORTAGE_COUNT: usize = 50;
 
 /// One measurement of a partition. Greater ones stop first.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Usage {
-    /// Whether the partition is only to replace others, so that its stop fails no read.
+    /// Whether the partition is only to replace others or has been replaced, so that its stop fails no read of the present.
     pub is_pending: bool,
     pub byte_count: usize,
 }
@@ -36,6 +39,10 @@ struct State {
     used_bytes: usize,
     /// The consecutive checks at which the node has exceeded its limit.
     shortage_count: usize,
+    /// The number of [`PendingBuild`]s.
+    pending_build_count: usize,
+    /// Whether one has existed during the current shortage. Its pages become free only after its end.
+    has_build_in_shortage: bool,
 }
 
 /// The memory of the hydrated views of one worker.
@@ -113,6 +120,12 @@ impl ViewMemory {
         Ok(Registration { memory: self, id, stop_receiver })
     }
 
+    /// Records that a pending partition loads its snapshot, until the result is dropped.
+    pub fn register_pending_build(&self) -> PendingBuild<'_> {
+        self.state.lock().pending_build_count += 1;
+        PendingBuild(self)
+    }
+
     /// Measures all views, and stops pending ones and then the largest ones until the others fit.
     pub fn enforce_limit(&self) {
         let mut state = self.state.lock();
@@ -121,11 +134,14 @@ impl ViewMemory {
         // A large step or a failing build frees its buffers within a few checks.
         let is_short = self.node.get_pool().get_excess_bytes(MemoryClass::Serving) > 0;
         state.shortage_count = if is_short { state.shortage_count + 1 } else { 0 };
-        let mut free_bytes = match state.shortage_count {
-            ..=TOLERATED_SHORTAGE_COUNT if self.node.get_pool().get_excess_bytes(MemoryClass::Cut) == 0 => {
-                self.configured_limit_bytes
-            }
-            _ => self.compute_limit_bytes(MemoryClass::Serving, state.used_bytes),
+        state.has_build_in_shortage = is_short && (state.has_build_in_shortage || state.pending_build_count > 0);
+        let tolerated_count =
+            if state.has_build_in_shortage { TOLERATED_BUILD_SHORTAGE_COUNT } else { TOLERATED_SHORTAGE_COUNT };
+        let is_tolerated =
+            state.shortage_count <= tolerated_count && self.node.get_pool().get_excess_bytes(MemoryClass::Cut) == 0;
+        let mut free_bytes = match is_tolerated {
+            true => self.configured_limit_bytes,
+            false => self.compute_limit_bytes(MemoryClass::Serving, state.used_bytes),
         };
         if state.used_bytes <= free_bytes {
             return;
@@ -140,6 +156,25 @@ impl ViewMemory {
                 sender.send(()).ok();
             }
         }
+    }
+}
+
+/// The result of [`ViewMemory::register_pending_build`].
+pub(crate) struct PendingBuild<'a>(&'a ViewMemory);
+
+impl PendingBuild<'_> {
+    /// Returns once the node exceeds its limit. The build must then stop, so that no serving view has to.
+    pub async fn wait_for_shortage(&self) -> SqlError {
+        while self.0.state.lock().shortage_count <= TOLERATED_SHORTAGE_COUNT {
+            tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+        }
+        self.0.build_error()
+    }
+}
+
+impl Drop for PendingBuild<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().pending_build_count -= 1;
     }
 }
 
@@ -195,6 +230,21 @@ mod tests {
             assert_eq!(list_stops(&memory, &mut views), [false, false]);
         }
         assert_eq!(list_stops(&memory, &mut views), [true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_shortage_stops_a_pending_build_before_a_serving_view() {
+        let node = NodeMemory::create();
+        node.get_pool().set_limit_bytes(60 * GIB);
+        let memory = ViewMemory::new(node, None);
+        let mut views = [register_view(&memory, 0, 40, false).unwrap()];
+        let build = memory.register_pending_build();
+        node.get_pool().record_sample(61 * GIB);
+        (0..TOLERATED_BUILD_SHORTAGE_COUNT - 1).for_each(|_| assert_eq!(list_stops(&memory, &mut views), [false]));
+        assert_eq!(build.wait_for_shortage().await, memory.build_error());
+        drop(build);
+        assert_eq!(list_stops(&memory, &mut views), [false]);
+        assert_eq!(list_stops(&memory, &mut views), [true]);
     }
 
     #[test]

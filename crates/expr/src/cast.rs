@@ -11,7 +11,7 @@ use tidemark_repr::{
 
 use crate::builtin::arithmetic::narrow_float;
 use crate::builtin::datetime::convert_to_instant;
-use crate::builtin::{try_build_array, check_value_size, report_invalid_parameter};
+use crate::builtin::{check_value_size, report_invalid_parameter, try_build_array};
 use crate::cost::charge_call;
 use crate::{Function, ScalarExpr};
 

@@ -30,6 +30,8 @@ const OUTPUT_BYTE_WORK: u64 = 4;
 const DISCONNECT_DELAY: Duration = Duration::from_secs(1);
 /// How often a statement that waits with a full input buffer asks the kernel for a hang-up, which wakes no task.
 const HANG_UP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// After this many such checks without any output, the statement [probes](Socket::send_probe) the client.
+const HANG_UP_CHECKS_PER_PROBE: u32 = 6;
 const STATEMENT_TIMEOUT_MESSAGE: &str = "canceling statement due to statement timeout";
 
 /// The connection of an authenticated client.
@@ -49,6 +51,8 @@ pub struct Connection {
     disconnect_deadline: Option<Instant>,
     /// The earliest time of the next check for a hang-up. It spans waits, because each can be shorter than the interval.
     next_hang_up_check: Instant,
+    /// The checks for a hang-up since the last output.
+    silent_check_count: u32,
     /// Whether the last error ends the session.
     is_fatal: bool,
     /// Whether a send was abandoned, possibly in the middle of a message.
@@ -69,6 +73,7 @@ impl Connection {
             statement_timeout: None,
             deadline: None,
             disconnect_deadline: None,
+            silent_check_count: 0,
             next_hang_up_check: Instant::now(),
             is_fatal: false,
             is_desynchronized: false,
@@ -164,6 +169,7 @@ impl Connection {
         let send = self.socket.send(self.output.as_bytes());
         let result = wait_for_client(&self.registration, self.idle_timeout, self.is_drainable, send).await;
         self.output.clear();
+        self.silent_check_count = 0;
         result.inspect_err(|_| (self.is_fatal, self.is_desynchronized) = (true, true))
     }
 
@@ -274,6 +280,10 @@ impl Connection {
         while has_elapsed(timer.as_mut(), context) {
             if self.socket.has_hung_up() {
                 return Poll::Ready(());
+            }
+            self.silent_check_count += 1;
+            if self.silent_check_count.is_multiple_of(HANG_UP_CHECKS_PER_PROBE) && !self.is_desynchronized {
+                self.socket.send_probe(context);
             }
             self.next_hang_up_check = Instant::now() + HANG_UP_CHECK_INTERVAL;
             timer.set(Some(sleep_until(self.next_hang_up_check)));

@@ -91,7 +91,8 @@ impl StatementCache {
         if let Some(script) = self.find_script(text) {
             return Ok(script);
         }
-        let (statements, parsed_bytes) = run_planning(|| run_within_memory(MemoryClass::Serving, || tidemark_sql::parse(text)));
+        let (statements, parsed_bytes) =
+            run_planning(|| run_within_memory(MemoryClass::Serving, || tidemark_sql::parse(text)));
         let statements = statements??;
         let byte_count = text.len() + parsed_bytes + (1 + statements.len()) * OVERHEAD_BYTES;
         let account = (text.len() <= MAX_CACHED_TEXT_BYTES).then(|| {

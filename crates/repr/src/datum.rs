@@ -274,7 +274,11 @@ impl Arena {
     #[inline]
     pub fn store_bytes(&self, bytes: &[u8]) -> &[u8] {
         self.row_bytes.update(|row_bytes| row_bytes + bytes.len());
-        if bytes.len() < LARGE_VALUE_BYTES { self.chunks.alloc_slice_copy(bytes) } else { self.store_large_value(bytes) }
+        if bytes.len() < LARGE_VALUE_BYTES {
+            self.chunks.alloc_slice_copy(bytes)
+        } else {
+            self.store_large_value(bytes)
+        }
     }
 
     #[cold]

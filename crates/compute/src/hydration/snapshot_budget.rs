@@ -7,14 +7,17 @@
 //! # Invariant
 //!
 //! A snapshot waits for a slot only while it holds no memory, and keeps a slot only while its inputs are readable.
-//! A view with a slot therefore never waits for a view that needs one.
+//! A view with a slot therefore never waits for a view that needs one. Nor does a snapshot wait for endless ones while the
+//! node has ample memory, because their slots [expire](expire_slot).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidemark_client::{StreamAdvance, StreamClient, StreamError, UpdateStream};
 use tidemark_protocol::stream::{StreamSource, StreamStart};
 use tidemark_repr::Timestamp;
-use tidemark_repr::memory::MemoryPart;
+use tidemark_repr::memory::{MemoryPart, MemoryPool};
+use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::timing::{BACKGROUND_INTERVAL, LONG_CALL_TIMEOUT, MAINTENANCE_INTERVAL};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -27,6 +30,22 @@ const SLOT_COUNT: usize = 2;
 /// How many discarded snapshots try the budget together, by attempt. The first numbers let snapshots of a few MB share
 /// their scans. With the last, endless views in all slots block only the largest ones.
 const RETRY_CONCURRENCIES: [u32; 4] = [64, 16, 4, 1];
+
+/// How long the computation of a snapshot keeps its slot although the node has memory for a further one.
+const SLOT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Releases `slot` when the result is dropped, or after [`SLOT_TIMEOUT`] once the node uses at most half of its limit.
+pub(crate) fn expire_slot(slot: OwnedSemaphorePermit) -> JoinSet<()> {
+    let (pool, mut task) = (MemoryPool::get_current(), JoinSet::new());
+    task.spawn(async move {
+        tokio::time::sleep(SLOT_TIMEOUT).await;
+        while pool.get_used_bytes() > pool.get_limit_bytes() / 2 {
+            tokio::time::sleep(BACKGROUND_INTERVAL).await;
+        }
+        drop(slot);
+    });
+    task
+}
 
 /// A snapshot in memory.
 pub(crate) struct ReceivedSnapshot {

@@ -170,7 +170,9 @@ impl<O: KeyedOperator> ShardSet<O> {
         consumers.edges.push(Edge::Result);
         let run_job = move || {
             let limits = step.limits.clone();
-            let run = || limits.guard_evaluation(|| run_shard(keyed, shard_index, &chunks, step, consumers, &events, executor));
+            let run = || {
+                limits.guard_evaluation(|| run_shard(keyed, shard_index, &chunks, step, consumers, &events, executor))
+            };
             let result = catch_unwind(AssertUnwindSafe(run));
             if let Err(error) = result.unwrap_or_else(|_| Err(SqlError::internal("the job of a shard has unwound"))) {
                 wait_for(executor, events.send(Event::Failed(error))).ok();

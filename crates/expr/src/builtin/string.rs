@@ -257,7 +257,9 @@ fn pad_text<'a>(call: &Call<'a, '_>, pads_start: bool) -> SqlResult<Datum<'a>> {
     check_value_size(length as usize)?;
     let text = split_at_character(call.get_text(0)?, length).0;
     let mut result = String::from(if pads_start { "" } else { text });
-    for character in list_charged_characters(call.get_text_or(2, " ")).cycle().take(length as usize - text.chars().count()) {
+    for character in
+        list_charged_characters(call.get_text_or(2, " ")).cycle().take(length as usize - text.chars().count())
+    {
         check_growth(result.len());
         result.push(character);
     }

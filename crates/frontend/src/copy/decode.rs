@@ -164,7 +164,9 @@ pub(super) fn decode_parts(
     };
     let create_job = |part: &[usize]| {
         let (start, end) = (part[0], part[1]);
-        inherit_interrupt(move || contain_panics(|| run_within_memory(MemoryClass::Serving, || decode_part(start, end)).ok()?))
+        inherit_interrupt(move || {
+            contain_panics(|| run_within_memory(MemoryClass::Serving, || decode_part(start, end)).ok()?)
+        })
     };
     let results = pool::run_in_parallel(bounds.windows(2).map(create_job).collect());
     results.into_iter().map(|result| result.ok()??).collect()

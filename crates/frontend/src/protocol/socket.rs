@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ use tokio_rustls::server::TlsStream;
 
 use super::{Frame, Request, StartupRequest, build_violation};
 
+/// A `ParameterStatus` that changes nothing. The protocol allows one between any two messages.
+const PROBE_MESSAGE: &[u8] = b"S\0\0\0\x19integer_datetimes\0on\0";
 /// The capacity of an idle connection's input buffer.
 const INPUT_BUFFER_BYTES: usize = 8 << 10;
 /// The largest single growth of the input buffer, so that memory follows the bytes received and
@@ -96,6 +99,8 @@ pub struct Socket {
     /// Covers a large message.
     memory: MemoryReservation,
     receive_count: u64,
+    /// The rest of a [`PROBE_MESSAGE`], which must precede all later output.
+    unsent_probe: &'static [u8],
 }
 
 impl Socket {
@@ -108,6 +113,7 @@ impl Socket {
             has_large_buffer: false,
             memory: MemoryReservation::default(),
             receive_count: 0,
+            unsent_probe: &[],
         }
     }
 
@@ -215,9 +221,21 @@ impl Socket {
         Poll::Pending
     }
 
+    /// Sends a message without an effect, as far as that needs no wait. The close of a client is not delivered before its unread
+    /// input, but its kernel answers this with a reset. All earlier output must be whole messages.
+    pub fn send_probe(&mut self, context: &mut Context<'_>) {
+        let probe = if self.unsent_probe.is_empty() { PROBE_MESSAGE } else { self.unsent_probe };
+        // The next read or write returns an error too.
+        if let Poll::Ready(Ok(byte_count)) = Pin::new(&mut self.stream).poll_write(context, probe) {
+            self.unsent_probe = &probe[byte_count..];
+            _ = Pin::new(&mut self.stream).poll_flush(context);
+        }
+    }
+
     /// Sends all of `bytes`.
     pub async fn send(&mut self, bytes: &[u8]) -> SqlResult<()> {
         let stream = &mut self.stream;
+        stream.write_all(std::mem::take(&mut self.unsent_probe)).await.map_err(convert_io_error)?;
         stream.write_all(bytes).await.map_err(convert_io_error)?;
         stream.flush().await.map_err(convert_io_error)
     }

@@ -3,8 +3,8 @@
 use std::num::IntErrorKind;
 
 use super::report_invalid_syntax;
-use crate::memory::check_growth;
 use crate::datetime::{parse_date, parse_time, parse_timestamp};
+use crate::memory::check_growth;
 use crate::{Arena, Datum, RowPacker, ScalarType, SqlError, SqlResult, SqlState, TimeZone, jsonb};
 
 /// The greatest length of a `name` in bytes.

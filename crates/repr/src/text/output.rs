@@ -44,9 +44,8 @@ fn write_charged_text(
         Datum::PaddedText(text) if !matches!(scalar_type, ScalarType::Char(None) | ScalarType::Unknown) => {
             write_padded_text(text.trim_end_matches(' '), scalar_type, output)
         }
-        Datum::Json(text) if scalar_type == ScalarType::Jsonb => {
-            output.extend_from_slice(run_without_waiting(|| jsonb::normalize(text)).as_deref().unwrap_or(text).as_bytes())
-        }
+        Datum::Json(text) if scalar_type == ScalarType::Jsonb => output
+            .extend_from_slice(run_without_waiting(|| jsonb::normalize(text)).as_deref().unwrap_or(text).as_bytes()),
         Datum::Text(text) | Datum::PaddedText(text) | Datum::Jsonb(text) | Datum::Json(text) => {
             write_padded_text(text, scalar_type, output)
         }

@@ -110,7 +110,8 @@ impl<T: DeserializeOwned> Receiver<T> {
             return false;
         }
         self.overdraft = pool.try_acquire_overdraft();
-        self.overdraft.is_none() && Instant::now() < *self.memory_deadline.get_or_insert(Instant::now() + MEMORY_TIMEOUT)
+        self.overdraft.is_none()
+            && Instant::now() < *self.memory_deadline.get_or_insert(Instant::now() + MEMORY_TIMEOUT)
     }
 
     /// Returns the next message if it was already read from the socket.

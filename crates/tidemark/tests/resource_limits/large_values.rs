@@ -17,7 +17,9 @@ const EXPRESSIONS: [&str; 5] = [
 
 fn start_limited_cluster(roles: &[&str], extra_flags: &[&str]) -> TestCluster {
     let flags = Vec::from_iter(roles.iter().map(|role| format!("--set={role}.memory-limit-bytes={}", LIMIT_MIB << 20)));
-    TestCluster::start(&build_flags(&Vec::from_iter(flags.iter().map(String::as_str).chain(extra_flags.iter().copied()))))
+    TestCluster::start(&build_flags(&Vec::from_iter(
+        flags.iter().map(String::as_str).chain(extra_flags.iter().copied()),
+    )))
 }
 
 #[tokio::test]
@@ -31,7 +33,8 @@ async fn large_values_of_scans_constants_and_views_are_refused() {
     }
     // The ingest worker evaluates the first view, and the compute worker the second.
     for (name, input) in [("streamed", "jobs"), ("computed", "(SELECT max(size) AS size FROM jobs) largest")] {
-        query_rows(&client, &format!("CREATE MATERIALIZED VIEW {name} AS SELECT {} FROM {input}", EXPRESSIONS[0])).await;
+        query_rows(&client, &format!("CREATE MATERIALIZED VIEW {name} AS SELECT {} FROM {input}", EXPRESSIONS[0]))
+            .await;
         assert!(!try_statement(&client, &format!("SELECT * FROM {name}")).await);
     }
     // The shortage is no row of the views, and values that fit are still computed.
@@ -43,7 +46,7 @@ async fn large_values_of_scans_constants_and_views_are_refused() {
     assert_eq!(query_integer(&client, sql).await, 2_000_001);
     let sql = "SELECT count(*) FROM jobs WHERE length(repeat('x', 200 * size)) > 0";
     join_all((0..20).map(async |_| try_statement(&cluster.connect(0).await, sql).await)).await;
-    for name in ["ingest-0", "compute-0-0", "frontend-0"] {
+    for name in ["ingest-0", "compute-0", "frontend-0"] {
         assert_peak_within_cap(&cluster, name, LIMIT_MIB);
     }
 }
@@ -68,7 +71,8 @@ async fn a_statement_that_is_too_large_to_parse_or_to_plan_is_refused() {
 async fn an_answer_that_the_frontend_cannot_keep_is_not_sent() {
     let cluster = start_limited_cluster(&["frontend"], &["--ingest-workers=3"]);
     let client = cluster.connect(0).await;
-    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 1").await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 1")
+        .await;
     insert_documents(&client, "documents", 100).await;
     // The answers have 200 MB, and then 40 MB.
     for copy_count in [20, 4] {

@@ -110,7 +110,8 @@ impl Prefilter {
     }
 
     fn run_long_search(&self, input: &Input<'_>) -> Result<Option<usize>, Undecided> {
-        let lazy_dfa = self.lazy_dfa.get_or_init(|| measure_search(|| LazyDfa::build(&self.hir))).as_ref().ok_or(Undecided)?;
+        let lazy_dfa =
+            self.lazy_dfa.get_or_init(|| measure_search(|| LazyDfa::build(&self.hir))).as_ref().ok_or(Undecided)?;
         lazy_dfa.find_start(input).map_err(|_| Undecided)
     }
 

@@ -56,6 +56,28 @@ async fn a_disconnect_behind_a_long_pipeline_ends_the_session() {
     wait_until_rows(&observer, COUNT_HOLDS, &["0"]).await;
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_disconnect_behind_full_socket_buffers_ends_the_session() {
+    let cluster = TestCluster::start_small();
+    let observer = cluster.connect(0).await;
+    query_rows(&observer, "CREATE TABLE docks (id int PRIMARY KEY)").await;
+    let declare = encode_query("BEGIN; DECLARE changes CURSOR FOR SUBSCRIBE docks");
+    let request = [encode_startup("postgres"), declare, encode_query("FETCH changes")].concat();
+    let stream = connect_and_send(&cluster, 0, &request).await;
+    let count_sessions = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'FETCH%'";
+    wait_until_rows(&observer, count_sessions, &["1"]).await;
+    // A close with unread input would reset the connection by itself.
+    stream.readable().await.unwrap();
+    while stream.try_read(&mut [0; 4096]).is_ok() {}
+    let pipeline = encode_query("SELECT 1").repeat(10_000);
+    while tokio::time::timeout(std::time::Duration::from_millis(500), stream.writable()).await.is_ok() {
+        stream.try_write(&pipeline).ok();
+    }
+    drop(stream);
+    wait_until_rows(&observer, count_sessions, &["0"]).await;
+}
+
 #[tokio::test]
 async fn a_write_or_ddl_that_awaits_its_sync_has_no_hold() {
     let cluster = TestCluster::start_small();

@@ -4,7 +4,7 @@ use tokio_postgres::Client;
 
 use super::assert_peak_below;
 use crate::common::{TestCluster, query_rows, wait_until_rows};
-use crate::resource_limits::{build_flags, restart_node};
+use crate::resource_limits::{build_flags, insert_documents, restart_node};
 
 /// 40 MB, which all views receive.
 const INSERT: &str = "INSERT INTO parcels SELECT id, id % 1000, repeat('a', 1000) FROM generate_series(1, 40000) id";
@@ -76,4 +76,27 @@ async fn a_restart_scans_few_of_many_small_partitions_at_a_time() {
     restart_node(&cluster, "compute-0").await;
     wait_for_totals(&client, &["39960"]).await;
     assert_peak_below(&cluster, "ingest-0", 1000);
+}
+
+#[tokio::test]
+async fn endless_snapshots_in_all_slots_do_not_block_another_one() {
+    // The budget for snapshots is 64 MiB, and the table has 70 MB.
+    let cluster =
+        TestCluster::start(&build_flags(&["--ingest-workers=1", "--set=compute.memory-limit-bytes=536870912"]));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 1")
+        .await;
+    insert_documents(&client, "documents", 700).await;
+    let endless =
+        "SELECT max(body) FROM documents, generate_series(1, length(body)) step WHERE md5(body || step) < '0001'";
+    let count_snapshots =
+        "SELECT sum(bytes)::bigint / 69000000 FROM tidemark.memory WHERE node = 'compute-0' AND kind = 'buffer'";
+    for count in ["1", "2"] {
+        query_rows(&client, &format!("CREATE MATERIALIZED VIEW endless_{count} WITH (PARTITIONS = 1) AS {endless}"))
+            .await;
+        wait_until_rows(&client, count_snapshots, &[count]).await;
+    }
+    let query = "SELECT length(max(body)) FROM documents";
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW last_body WITH (PARTITIONS = 1) AS {query}")).await;
+    wait_until_rows(&client, "TABLE last_body", &["100000"]).await;
 }
