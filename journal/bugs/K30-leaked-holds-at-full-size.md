@@ -31,4 +31,23 @@ The limit of 1.25 times needs snapshots that stream, and a stalled reader that g
 
 **Test.** `hundreds_of_snapshots_stay_exact_while_others_are_released` (store).
 
-**No expected failure.** The growth takes 13 minutes under 4,000 leaked sessions, and the slowdown is a measurement of latency.
+## Where the memory stays
+
+20 views of 5,000 rows, 4,000 changes/s and 50 dashboards/s, with 1 s of default history. One run each of a debug build, at a load average above 100, so only memory and CPU time count.
+
+| Leak | Compute worker: MiB before, during and after | Frontend: the same |
+|---|---|---|
+| 3,000 open transactions | 83, 272, 89 after 18 s | 66, 139, 96 |
+| 600 stalled subscribers | 78, 136, 149 after 27 s | 61, 909, 232 |
+| 3,000 of them, with `--resume-history=8s` | 85, 120, 79 after 18 s | 62, 1,511, 413 |
+
+- **The 1.85 times are the history for resumes.** The second run has that ratio, and all of its growth is in the account `history`. A subscribed collection keeps its changes until 60 s after its
+  last subscriber, and the benchmark measures after 60 s. With a shorter `--resume-history`, the memory returns. It is no leak.
+- **A frontend keeps partly used pages.** Its accounts return to 50 MiB. Without other traffic during the leaks, its resident memory fell from 306 to 70 MiB, so later plans pin the pages between the freed rows.
+- **A stalled subscriber takes about 1.4 MiB:** its unfetched snapshot, and up to 1 MiB of changes. The changes stop at half of `--max-memory-bytes`. The snapshots do not, and then refuse the queries of others.
+- **The slowdown is not CPU time at this size.** With 3,000 leaks, the compute worker went from 12 or 13 % of a core to 14 or 15 %, and the frontend from 9 or 10 % to at most 16 %. The rates of reads
+  and writes stayed, apart from one interval with 12 instead of 21 writes/s. The latency of the full run remains unexplained.
+
+**No bound was added.** The rows of a snapshot that a cursor has begun cannot be dropped without failing that cursor, and a lower bound on the changes would make slow readers reopen their streams more often.
+
+**Expected failure.** `tests/known_issues/stalled_subscribers_refuse_queries.py`. It shows the refused queries. The latency has no script, because it needs the full size and an idle machine.

@@ -11,10 +11,9 @@ cluster = start_small_cluster(flags=flags)
 session = cluster.open_connection()
 session.run_query("CREATE TABLE documents (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 1")
 session.run_query("INSERT INTO documents SELECT id, md5(id::text) FROM generate_series(1, 20000) id")
-# The first 2,000 rows give 20 MB, and each later one costs `repeat_count` hashes.
-QUERY = """SELECT count(*), max(position) FROM (SELECT rank() OVER (ORDER BY copies) AS position FROM
-    (SELECT repeat(body, 320) AS copies FROM documents WHERE CASE WHEN id <= 2000 THEN true
-        ELSE id > 4000 AND md5(repeat(body, {repeat_count})) = '' END OFFSET 0) selected) ranked"""
+# The first 500 rows give 10 MB of state, and `repeat_count` sets the cost of the last 16,000.
+QUERY = """SELECT count(DISTINCT repeat(body, 320)) FROM documents
+    WHERE CASE WHEN id <= 500 THEN true ELSE id > 4000 AND md5(repeat(body, {repeat_count})) = '' END"""
 
 
 def get_buffer_bytes():
@@ -24,6 +23,6 @@ def get_buffer_bytes():
 slow_sessions = [cluster.open_connection() for _ in range(1 if IS_CONTROL else 2)]
 for index, slow_session in enumerate(slow_sessions):
     slow_session.send_message(b"Q", QUERY.format(repeat_count=100_000).encode() + b"\0")
-    assert wait_until(lambda index=index: get_buffer_bytes() > (index + 1) * 20_000_000), get_buffer_bytes()
+    assert wait_until(lambda index=index: get_buffer_bytes() > (index + 1) * 8_000_000), get_buffer_bytes()
 result = cluster.try_query(QUERY.format(repeat_count=0), timeout=5)
 exit_with_verdict([f"the third scan gives {result}"] if is_error(result) else [])
