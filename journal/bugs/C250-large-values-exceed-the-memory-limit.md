@@ -19,7 +19,7 @@ the allocations that come in one piece. Concurrent computations add up their cla
 
 - An arena keeps values above 256 KiB outside its chunks. Each doubled the next chunk, which counted as used and survived a reset.
 - A peek asks for at most the frontend's share for statements, because a larger answer was allocated and then refused.
-- A node receives large frames that do not fit one at a time. The wait ends after 2 s, so that a paused peer blocks no other connection.
+- A node receives large frames that do not fit one at a time, and in the first second only up to 2 steps above its limit. The wait ends after 2 s, so that a paused peer blocks no other connection.
 
 **Tried.** 29 expressions as scans and as constants, 6 views and 15 other statements, on nodes of 128 MiB. After the generic checks, `to_char` still reached 635 MiB with a template of 20 MB,
 and `lpad` and `encode` passed the cap by 1 to 3 MiB. Those and `format` have checks of their own.

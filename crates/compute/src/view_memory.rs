@@ -239,7 +239,7 @@ mod tests {
         let memory = ViewMemory::new(node, None);
         let mut views = [register_view(&memory, 0, 40, false).unwrap()];
         let build = memory.register_pending_build();
-        node.get_pool().record_sample(61 * GIB);
+        node.get_pool().record_sample(60 * GIB + 1);
         (0..TOLERATED_BUILD_SHORTAGE_COUNT - 1).for_each(|_| assert_eq!(list_stops(&memory, &mut views), [false]));
         assert_eq!(build.wait_for_shortage().await, memory.build_error());
         drop(build);

@@ -56,6 +56,10 @@ impl CurrentRows {
         self.primary_index.get_value_count()
     }
 
+    pub fn estimate_resize_bytes(&self, added_count: usize) -> usize {
+        self.primary_index.estimate_resize_bytes(added_count)
+    }
+
     #[inline]
     pub fn has_slots_hashed_by_row(&self) -> bool {
         self.hashed_by_row_count > 0

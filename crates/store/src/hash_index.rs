@@ -159,6 +159,11 @@ pub(crate) struct HashIndex {
     value_count: usize,
 }
 
+/// Returns the size of the table after a resize with `value_count` values.
+fn count_groups(value_count: usize) -> usize {
+    (value_count * 3 / 2).div_ceil(MAX_GROUP_LOAD).max(1)
+}
+
 impl Default for HashIndex {
     fn default() -> Self {
         Self { table: GroupTable::new(1), resize: None, value_count: 0 }
@@ -231,6 +236,13 @@ impl HashIndex {
         self.resize.is_some() || self.value_count > self.table.0.len() * MAX_GROUP_LOAD
     }
 
+    /// Returns the size of the table that the insertion of `added_count` values allocates in one piece, or 0 if they fit.
+    pub fn estimate_resize_bytes(&self, added_count: usize) -> usize {
+        let value_count = self.value_count + added_count;
+        let is_due = value_count > self.table.0.len() * MAX_GROUP_LOAD;
+        if is_due { count_groups(value_count) * size_of::<Group>() } else { 0 }
+    }
+
     /// Returns whether a resize would free much of the table.
     pub fn is_sparse(&self) -> bool {
         self.value_count < (self.table.0.len() - 1) * MIN_GROUP_LOAD
@@ -241,7 +253,7 @@ impl HashIndex {
     pub fn advance_resize<Values: Iterator<Item = (u32, u64)>>(&mut self, list_values: impl FnOnce(u32) -> Values) {
         let Self { table, resize, value_count } = self;
         let progress = resize.get_or_insert_with(|| {
-            let group_count = (*value_count * 3 / 2).div_ceil(MAX_GROUP_LOAD).max(1);
+            let group_count = count_groups(*value_count);
             Box::new(Resize { old_table: std::mem::replace(table, GroupTable::new(group_count)), position: 0 })
         });
         let (mut values, mut count) = ([(0, 0); RESIZE_STEP_VALUE_COUNT], 0);

@@ -216,6 +216,11 @@ impl Partition {
         }
     }
 
+    /// Returns what the primary index allocates in one piece if `added_count` keys are inserted.
+    pub fn estimate_resize_bytes(&self, added_count: usize) -> usize {
+        self.state.read().table.rows.estimate_resize_bytes(added_count)
+    }
+
     /// Lists the snapshots and scans that the last compaction kept, in ascending order, with their part of
     /// [`PartitionStats::version_bytes`]. The rest is in the undo log, which also serves the snapshots within the pin delay.
     pub fn list_snapshot_bytes(&self) -> Vec<SnapshotBytes> {

@@ -138,7 +138,7 @@ pub trait LoadPolicy {
     fn admit_rows(&mut self, partition: PartitionId, rows: &RowBatch) -> bool;
 
     /// Keeps admitted `rows` of `partition`, by default in its `table`.
-    fn store_rows(&mut self, _: PartitionId, table: &mut Table, rows: &RowBatch) -> std::io::Result<()> {
+    fn store_rows(&mut self, _: PartitionId, table: &mut Table, rows: &RowBatch) -> anyhow::Result<()> {
         table.insert_initial_rows(rows);
         Ok(())
     }
@@ -203,7 +203,7 @@ impl<Input: Read> CheckpointReader<Input> {
                 let rows = RowBatch::from_parts(rows);
                 if policy.admit_rows(partition, &rows) {
                     policy.wait_for_memory()?;
-                    policy.store_rows(partition, &mut table, &rows).map_err(ConsensusError::Storage)?;
+                    policy.store_rows(partition, &mut table, &rows)?;
                 }
             }
             tables.insert_table(partition, table);

@@ -19,7 +19,7 @@ use tidemark_protocol::write::PartitionWrites;
 use tidemark_repr::{Key, PartitionId, RowBatch, Timestamp, UpdateBatch, work};
 
 use super::ReplicaContext;
-use super::memory_bounds::wait_for_memory;
+use super::memory_bounds::load_rows;
 use crate::disk_table;
 use crate::row_file::{RowFile, RowIndex};
 use crate::table_writer::SLICE_BYTES;
@@ -111,9 +111,8 @@ impl DiskReplay {
             while let Some(rows) =
                 work::run_blocking(|| self.file.take_rows(&mut index, SLICE_BYTES)).map_err(ConsensusError::Storage)?
             {
-                wait_for_memory(false)?;
                 self.context.input_sizes.record_progress();
-                table.insert_initial_rows(&rows);
+                load_rows(&mut table, &rows)?;
             }
             tables.insert_table(partition, table);
         }

@@ -24,7 +24,7 @@ use super::disk_replay::DiskReplay;
 use crate::checkpoint::LoadPolicy;
 use crate::intermediate_rows::IntermediateRowFilter;
 use crate::memory_grants::ROW_OVERHEAD_BYTES;
-use crate::table_writer::{SLICE_BYTES, TableWriter};
+use crate::table_writer::{SLICE_BYTES, SLICE_CHANGE_COUNT, TableWriter};
 use crate::tables::{SliceScheduler, Table};
 
 /// The tables that the data plane serves.
@@ -35,16 +35,22 @@ pub(super) fn get_memory_timeout(is_served: bool) -> std::time::Duration {
     if is_served { SPILL_TIMEOUT } else { SPILL_TIMEOUT / 2 }
 }
 
-/// Blocks until the worker has memory for cuts, or fails with 53200.
-pub(super) fn wait_for_memory(is_served: bool) -> SqlResult<()> {
-    let mut deadline = None;
-    while let Err(error) = MemoryPool::get_current().check_allocation(MemoryClass::Cut, 0) {
+/// Blocks until the worker has memory for cuts, or fails with 53200. The next slice can resize an index to `resize_bytes`, which
+/// may exceed that threshold by one step.
+fn wait_for_memory(is_served: bool, resize_bytes: usize) -> SqlResult<()> {
+    let (pool, mut deadline) = (MemoryPool::get_current(), None);
+    while let Err(error) = pool.check_allocation(MemoryClass::Cut, resize_bytes.saturating_sub(pool.get_step_bytes())) {
         if Instant::now() >= *deadline.get_or_insert_with(|| Instant::now() + get_memory_timeout(is_served)) {
             return Err(error);
         }
         work::run_blocking(|| tidemark_runtime::thread::sleep(RETRY_INTERVAL / 2));
     }
     Ok(())
+}
+
+/// Adds `rows` to the initial contents of `table` once they fit.
+pub(super) fn load_rows(table: &mut Table, rows: &RowBatch) -> SqlResult<()> {
+    wait_for_memory(false, table.store.estimate_resize_bytes(rows.len())).map(|()| table.insert_initial_rows(rows))
 }
 
 /// Returns whether history must bypass the memory. Without disk space, that is the last resort.
@@ -126,7 +132,8 @@ impl SliceScheduler for BoundedWriter<'_> {
                     }
                     // Sealing frees the old versions of the earlier slices, so it must not wait for their memory.
                     if !writer.has_unsealed_changes() {
-                        wait_for_memory(self.is_served)?;
+                        let added_count = writer.estimate_insertion_count().min(SLICE_CHANGE_COUNT);
+                        wait_for_memory(self.is_served, table.store.estimate_resize_bytes(added_count))?;
                     }
                 }
             }
@@ -162,16 +169,16 @@ impl LoadPolicy for BoundedLoader {
         true
     }
 
-    fn store_rows(&mut self, partition: PartitionId, table: &mut Table, rows: &RowBatch) -> std::io::Result<()> {
+    fn store_rows(&mut self, partition: PartitionId, table: &mut Table, rows: &RowBatch) -> anyhow::Result<()> {
         match &mut self.disk_replay {
-            Some(replay) => replay.insert_rows(partition, &table.key_columns, rows)?,
-            None => table.insert_initial_rows(rows),
+            Some(replay) => replay.insert_rows(partition, &table.key_columns, rows).map_err(ConsensusError::Storage)?,
+            None => load_rows(table, rows)?,
         }
         Ok(())
     }
 
     fn wait_for_memory(&self) -> SqlResult<()> {
-        wait_for_memory(false)
+        wait_for_memory(false, 0)
     }
 
     fn try_start_spill(&mut self, partition: PartitionId, since: Timestamp) -> Option<ChangeSpill> {

@@ -109,9 +109,13 @@ impl<T: DeserializeOwned> Receiver<T> {
         {
             return false;
         }
-        self.overdraft = pool.try_acquire_overdraft();
-        self.overdraft.is_none()
-            && Instant::now() < *self.memory_deadline.get_or_insert(Instant::now() + MEMORY_TIMEOUT)
+        let now = Instant::now();
+        let remaining_wait = *self.memory_deadline.get_or_insert(now + MEMORY_TIMEOUT) - now;
+        // The frames that did fit may still be arriving.
+        if remaining_wait < MEMORY_TIMEOUT / 2 || pool.check_allocation(MemoryClass::Cut, byte_count).is_ok() {
+            self.overdraft = pool.try_acquire_overdraft();
+        }
+        self.overdraft.is_none() && !remaining_wait.is_zero()
     }
 
     /// Returns the next message if it was already read from the socket.

@@ -69,18 +69,13 @@ async fn a_statement_that_is_too_large_to_parse_or_to_plan_is_refused() {
 
 #[tokio::test]
 async fn an_answer_that_the_frontend_cannot_keep_is_not_sent() {
-    let cluster = start_limited_cluster(&["frontend"], &["--ingest-workers=3"]);
+    let cluster = start_limited_cluster(&["frontend"], &["--ingest-workers=1"]);
     let client = cluster.connect(0).await;
     query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 1")
         .await;
-    insert_documents(&client, "documents", 100).await;
-    // The answers have 200 MB, and then 40 MB.
-    for copy_count in [20, 4] {
-        let sql = format!(
-            "SELECT max(rank) FROM (SELECT rank() OVER (ORDER BY body) FROM
-                (SELECT repeat(body, {copy_count}) AS body FROM documents OFFSET 0) copies) ranks"
-        );
-        join_all((0..6).map(async |_| try_statement(&cluster.connect(0).await, &sql).await)).await;
-    }
+    insert_documents(&client, "documents", 1800).await;
+    assert!(
+        !try_statement(&client, "SELECT max(r) FROM (SELECT rank() OVER (ORDER BY body) r FROM documents) ranks").await
+    );
     assert_peak_within_cap(&cluster, "frontend-0", LIMIT_MIB);
 }
