@@ -78,6 +78,7 @@ async fn a_log_whose_earlier_rows_exceed_the_limit_starts_with_its_current_rows_
     let expected = [query_rows(&client, digest).await, query_rows(&client, &old_digest).await];
     restart_with_ingest_limit(&mut cluster, 184, &[]);
     let client = cluster.connect(0).await;
+    query_rows(&client, "SET statement_timeout = '120s'").await;
     wait_until(async || try_statement(&client, digest).await.then_some(()).ok_or("the read is refused".into())).await;
     assert_eq!(query_rows(&client, "SELECT count(*) FROM documents").await, ["1055"]);
     assert_peak_within_cap(&cluster, "ingest-0", 184);

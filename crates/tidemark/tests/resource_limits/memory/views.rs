@@ -98,5 +98,5 @@ async fn endless_snapshots_in_all_slots_do_not_block_another_one() {
     }
     let query = "SELECT length(max(body)) FROM documents";
     query_rows(&client, &format!("CREATE MATERIALIZED VIEW last_body WITH (PARTITIONS = 1) AS {query}")).await;
-    wait_until_rows(&client, "TABLE last_body", &["100000"]).await;
+    assert_eq!(query_rows(&client, "SET statement_timeout = '120s'; TABLE last_body").await, ["100000"]);
 }
