@@ -412,6 +412,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1161: `--check-stored-views` stops the coordinators after a repeated definition with another time zone](bugs/C1161-check-of-stored-views-has-false-alarm.md)
 - [C1170: the first snapshot of a source scans each of its empty tables](bugs/C1170-first-snapshot-scans-empty-tables.md)
 - [C1171: a read with `real_time_recency` gives 72000 after its frontend was cut off](bugs/C1171-recency-wait-fails-with-72000.md)
+- [C1190: the resize of a primary index takes a full worker past its cap](bugs/C1190-index-resize-exceeds-the-cap.md)
 - [C1210: a table that is dropped right after a bulk write stays on a follower's disk](bugs/C1210-table-dropped-during-bulk-write-stays-on-disk.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
