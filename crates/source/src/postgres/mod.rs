@@ -191,12 +191,21 @@ impl<'a> Connector<'a> {
         // Nobody else can advance the slot from now on.
         let confirmed = check_slot(&mut client, &state.slot, *offset).await?;
         result?;
-        let (queue, is_verified) = (&self.epoch.queue, AtomicBool::new(false));
+        let (queue, is_verified, is_awaiting_standby) =
+            (&self.epoch.queue, AtomicBool::new(false), AtomicBool::new(false));
         let replay = Replay::new(confirmed, *offset, *last_transaction, &is_verified);
-        let reader = StreamReader::new(queue, self.publication, &mut client, &mut self.checkpoint, snapshot, replay);
+        let reader = StreamReader::new(
+            queue,
+            self.publication,
+            &mut client,
+            &mut self.checkpoint,
+            snapshot,
+            replay,
+            &is_awaiting_standby,
+        );
         let result = tokio::select! {
             biased;
-            Err(error) = send_feedback(&mut replication.sender, queue, &is_verified) => Err(error.into()),
+            Err(error) = send_feedback(&mut replication.sender, queue, &is_verified, &is_awaiting_standby) => Err(error.into()),
             result = reader.read_stream(&mut replication.receiver) => result,
         };
         if let Err(SourceError::Fatal(error)) = &result

@@ -43,10 +43,17 @@ const SCHEMA_CHECK_PAUSE_FACTOR: u32 = 50;
 /// `Break` has the tables that need a snapshot before the stream can continue.
 type Step = ControlFlow<BTreeSet<CollectionId>>;
 
-/// Confirms the stored offset once the [`Replay`] `is_verified`, also while backpressure keeps the stream from being read.
-pub async fn send_feedback(sender: &mut Sender, queue: &BatchQueue, is_verified: &AtomicBool) -> SqlResult<Infallible> {
+/// Confirms the stored offset once the [`Replay`] `is_verified`, also while backpressure keeps the stream from being read. A stream
+/// without a position is no synchronous standby, so it reports none while it `is_awaiting_standby`.
+pub async fn send_feedback(
+    sender: &mut Sender,
+    queue: &BatchQueue,
+    is_verified: &AtomicBool,
+    is_awaiting_standby: &AtomicBool,
+) -> SqlResult<Infallible> {
     loop {
-        let offset = queue.get_stored_offset().filter(|_| is_verified.load(Ordering::Relaxed));
+        let has_position = is_verified.load(Ordering::Relaxed) && !is_awaiting_standby.load(Ordering::Relaxed);
+        let offset = queue.get_stored_offset().filter(|_| has_position);
         let position = offset.map_or(Ok(Lsn::default()), |offset| Lsn::parse_text(&offset))?;
         let feedback = encode_feedback(position, read_clock_us());
         sender.send_message(|buffer| CopyData::new(&feedback[..]).map(|message| message.write(buffer))).await?;
@@ -84,6 +91,7 @@ pub struct StreamReader<'a, 'b> {
     /// The table of the last `Relation` message, until the next change. The message of a partition follows that of its published root.
     described_oid: Option<u32>,
     replay: Replay<'b>,
+    is_awaiting_standby: &'b AtomicBool,
     /// The open transaction, and whether it is only replayed.
     transaction: Option<(Transaction, bool)>,
     last_transaction: Option<Transaction>,
@@ -108,6 +116,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         checkpoint: &'b mut Checkpoint<'a>,
         snapshot: Option<PendingSnapshot<'a>>,
         replay: Replay<'b>,
+        is_awaiting_standby: &'b AtomicBool,
     ) -> Self {
         let is_snapshot_retry = snapshot.as_ref().is_some_and(|snapshot| snapshot.is_retry);
         let (tables, snapshot_rows, snapshot) = match snapshot {
@@ -129,6 +138,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             converters: BTreeMap::new(),
             described_oid: None,
             replay,
+            is_awaiting_standby,
             transaction: None,
             next_heartbeat_at: Instant::now(),
             next_schema_check_at: Instant::now(),
@@ -296,8 +306,9 @@ impl<'a, 'b> StreamReader<'a, 'b> {
     /// `is_within_snapshot` means that the stream has not passed the position of the pending snapshot.
     async fn check_schema(&mut self, is_within_snapshot: bool) -> SourceResult<Step> {
         let started_at = Instant::now();
+        let (ids, table_oids) = (std::mem::take(&mut self.unchecked_ids), self.tables.list_upstream_oids());
         let visibility =
-            Visibility::wait_for_transactions(self.client, &std::mem::take(&mut self.unchecked_ids)).await?;
+            Visibility::wait_for_transactions(self.client, &ids, &table_oids, self.is_awaiting_standby).await?;
         let publication = Publication::fetch_description(self.client, self.publication).await?;
         let publication = publication.add_invisible_rows(self.client).await?;
         // A snapshot is right at its own position, and steady DDL would discard each one. The next check requests its successor.

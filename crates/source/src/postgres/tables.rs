@@ -57,6 +57,11 @@ impl<'a> Tables<'a> {
             .find_map(|item| Some((item, self.state.tables.get(&item.get_ordinal()).filter(|table| table.oid == oid)?)))
     }
 
+    /// Lists the upstream's tables and their partitions.
+    pub fn list_upstream_oids(&self) -> Vec<u32> {
+        self.state.tables.values().flat_map(|table| table.files.keys().copied().chain([table.oid])).collect()
+    }
+
     /// Lists the tables whose description does not explain why a change of the partition `leaf` is sent as one of `root`.
     pub fn list_tables_contradicted_by(&self, root: u32, leaf: u32) -> BTreeSet<CollectionId> {
         let items = self.source.tables.iter().filter_map(|table| self.catalog.get_item(table.id));

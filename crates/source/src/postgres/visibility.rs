@@ -3,6 +3,8 @@
 //! The stream sends a transaction as soon as its commit record is flushed, which is before other sessions see its DDL. A query of the
 //! catalog, in turn, can see DDL that the stream reaches much later.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use tidemark_repr::SqlResult;
 use tidemark_runtime::timing::{LONG_CALL_TIMEOUT, RETRY_INTERVAL};
 use tokio::time::{Instant, sleep};
@@ -44,25 +46,55 @@ impl Visibility {
         id.wrapping_sub(self.first_unfinished_id).cast_signed() < 0 && !self.running_ids.contains(&id)
     }
 
-    /// Waits until the committed transactions `ids` are visible, unless they may wait for this source as a synchronous standby.
-    pub async fn wait_for_transactions(client: &mut Client, ids: &[u32]) -> SqlResult<Self> {
+    /// Waits until the committed transactions `ids` are visible.
+    ///
+    /// If they may wait for this source as a synchronous standby, it waits only for those that can have altered one of `table_oids`.
+    /// Meanwhile it sets `is_awaiting_standby`, so that the source reports no position and another standby takes its place.
+    pub async fn wait_for_transactions(
+        client: &mut Client,
+        ids: &[u32],
+        table_oids: &[u32],
+        is_awaiting_standby: &AtomicBool,
+    ) -> SqlResult<Self> {
         let sql = "SELECT pg_current_wal_lsn(), pg_current_snapshot(), current_setting('synchronous_standby_names') ~* '[*]|tidemark'";
         let started_at = Instant::now();
         loop {
             let [position, snapshot, may_be_standby] = client.query_row(sql).await?;
             let visibility = Self { may_be_standby: may_be_standby == "t", ..Self::parse_text(&position, &snapshot)? };
-            let Some(id) = ids.iter().find(|id| !visibility.may_be_standby && !visibility.includes_transaction(**id))
-            else {
-                return Ok(visibility);
-            };
+            let mut pending_ids = Vec::from_iter(ids.iter().filter(|id| !visibility.includes_transaction(**id)));
+            if visibility.may_be_standby && !pending_ids.is_empty() {
+                let altering_ids = list_altering_transactions(client, table_oids).await?;
+                pending_ids.retain(|id| altering_ids.contains(&id.to_string()));
+            }
+            is_awaiting_standby.store(visibility.may_be_standby && !pending_ids.is_empty(), Ordering::Relaxed);
+            let Some(id) = pending_ids.first() else { return Ok(visibility) };
             if started_at.elapsed() >= LONG_CALL_TIMEOUT {
-                return Err(build_connection_error(format_args!(
+                let error = build_connection_error(format_args!(
                     "the commit of transaction {id} has not ended within {LONG_CALL_TIMEOUT:?}"
-                )));
+                ));
+                return Err(
+                    error.with_hint("It needs a synchronous standby other than this source, or pg_cancel_backend.")
+                );
+            }
+            if visibility.may_be_standby {
+                // The upstream releases a commit only when a standby replies, which a new record causes.
+                fetch_later_position(client).await?;
             }
             sleep((started_at.elapsed() / 2).min(RETRY_INTERVAL)).await;
         }
     }
+}
+
+/// Lists the transactions with an exclusive lock on one of `table_oids`. A commit keeps its locks while it waits for a standby.
+async fn list_altering_transactions(client: &mut Client, table_oids: &[u32]) -> SqlResult<Vec<String>> {
+    let oids = Vec::from_iter(table_oids.iter().map(u32::to_string)).join(",");
+    let sql = format!(
+        "WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+         SELECT transactionid FROM locks WHERE locktype = 'transactionid' AND virtualtransaction IN (
+             SELECT virtualtransaction FROM locks WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation' AND relation = ANY ('{{{oids}}}')
+         )"
+    );
+    Ok(client.query_rows(&sql).await?.concat())
 }
 
 /// Returns a position after the commits of all transactions that `client` has seen. The stream reaches it soon, because a commit record

@@ -445,3 +445,31 @@ async fn a_materialized_view_follows_a_wider_column_that_it_selects() {
         fixture.check_change(&change, "TABLE summary; SELECT count FROM summary WHERE code = 'a'").await;
     }
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_synchronous_standby_commits_no_row_that_follows_a_changed_key() {
+    let fixture = Fixture::start(&[DOCKS, PUBLISH_ALL]).await;
+    let upstream = fixture.upstream.connect().await;
+    query_rows(&upstream, "ALTER SYSTEM SET synchronous_standby_names = 'FIRST 1 (tidemark, pg_receivewal)'").await;
+    fixture.upstream.run_control(&["reload"]);
+    let list_states =
+        "SELECT sync_state FROM pg_stat_replication WHERE flush_lsn IS NOT NULL ORDER BY application_name";
+    wait_until_rows(&upstream, list_states, &["sync"]).await;
+    // This commit waits for the source, although it has a `Relation` message.
+    fixture.check_change("UPDATE docks SET load = load + 1", "TABLE docks").await;
+    let mut command = tokio::process::Command::from(fixture.upstream.build_command("pg_receivewal"));
+    let _standby = command.args(["--directory=.", "--synchronous", "--no-loop"]).kill_on_drop(true).spawn().unwrap();
+    wait_until_rows(&upstream, list_states, &["potential", "sync"]).await;
+    fixture
+        .check_change("ALTER TABLE docks ALTER load SET DEFAULT 0; UPDATE docks SET load = load + 1", "TABLE docks")
+        .await;
+    assert_eq!(fixture.count_failures().await, 0.0);
+    query_rows(
+        &upstream,
+        "ALTER TABLE docks DROP CONSTRAINT docks_pkey, ADD PRIMARY KEY (id, load); INSERT INTO docks VALUES (1, 0)",
+    )
+    .await;
+    fixture.wait_for_error("stopped", &["primary key"]).await;
+    assert_eq!(query_rows(&fixture.cluster.connect(0).await, "TABLE docks ORDER BY id").await, ["1|12", "2|22"]);
+}
