@@ -26,7 +26,8 @@ This entry then claimed that no exact fix exists for the parent, because the str
 - A snapshot stores the counts from before the creation of its slot, which waits for the transactions of all those rows.
 - The `xmin` of a filtered table's `pg_depend` row shows a move to another schema and back.
 
-**Cost.** One more round trip per check, with one `EXPLAIN` per such object, and 33 more while an invisible row exists. The upstream keeps its log up to 10 s longer. If the source may be a synchronous standby, it
+**Cost.** One more round trip per check, with one `EXPLAIN` per such object, and 33 more while an invisible row exists. With 300 tables and `publish_via_partition_root`, the median read with
+`real_time_recency` took 96, 93 and 79 ms, against 84, 67 and 71 ms on a06c800f (dev profile, overloaded machine). The upstream keeps its log up to 10 s longer. If the source may be a synchronous standby, it
 checks before each batch instead. An aborted `ALTER PUBLICATION ... ADD` of such an object causes a snapshot.
 
 **Limit.** A new row is missed if the OID counter has wrapped around since an earlier invisible row, and that row is vacuumed between the same two checks.
