@@ -116,6 +116,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Moving leadership away from a slow or unreachable leader](decisions/slow-leaders.md)
 - [Error 72000 on a first statement](decisions/snapshot-retries.md)
 - [Snapshots at the present](decisions/snapshots-at-the-present.md)
+- [Fault tests of PostgreSQL sources](decisions/source-fault-tests.md)
 - [Sources](decisions/sources.md)
 - [The parser: `sqlparser` or our own](decisions/sql-parser.md)
 - [Transactions of any size](decisions/staged-transactions.md)
@@ -698,6 +699,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1031: a dump omits the offset of a view's folded `timestamptz` literal](bugs/W1031-dump-moves-folded-time-literals.md)
 - [W1050: a dump omits the offset of a `timestamptz` literal whose effect depends on another literal](bugs/W1050-dump-omits-offset-of-dependent-literal.md)
 - [W1120: with `real_time_recency`, a parameter keeps the type from before an upstream widening](bugs/W1120-recent-read-keeps-former-parameter-type.md)
+- [W1130: a source that is a synchronous standby overwrites rows after a key is extended](bugs/W1130-synchronous-standby-skips-catalog-check.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
