@@ -55,7 +55,7 @@ Process identifiers started at 1 in each process, so after a restart the procedu
 |---|---|
 | One deadline for all attempts of a statement | A `COMMIT` can wait in the socket of a paused frontend, so even the first attempt can start late |
 | Treat a frontend that is down as gone | It would have to end all its sessions after any pause of 2 s |
-| Record the termination in the metadata | It would let the check finish while the frontend's machine is dead, but needs a stored list and a bound for it. Not built: a transaction that conflicts with its repetition needs no check at all |
+| Record the termination in the metadata | It would let the check finish while the frontend's machine is dead, but needs a stored list and a bound for it. Not built for that: a transaction that conflicts with its repetition needs no check at all. Only the clients of a transaction pool use such a list |
 
 ## Cost
 

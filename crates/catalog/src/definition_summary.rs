@@ -82,7 +82,7 @@ impl Item {
     }
 
     /// Returns the time since which a view is known to have had its query.
-    pub(crate) fn get_query_timestamp(&self) -> Timestamp {
+    pub fn get_query_timestamp(&self) -> Timestamp {
         self.get_summary().map_or(self.revision.defined_at, |summary| summary.query_changed_at)
     }
 

@@ -40,6 +40,7 @@ mod row_order;
 mod source_operations;
 mod sources;
 mod stage_limits;
+mod terminations;
 mod witness_set;
 mod zones;
 

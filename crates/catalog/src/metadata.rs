@@ -10,6 +10,7 @@ use tidemark_timeline::Lane;
 
 pub use crate::copies::{CopyDescriptor, CopyRoutes, ServingRange, ServingRanges};
 pub use crate::layout::{Generation, Layout, LayoutChange};
+pub use crate::terminations::{Termination, Terminations};
 pub use crate::witness_set::WitnessSet;
 use crate::{Catalog, CatalogOp};
 
@@ -213,6 +214,9 @@ pub struct Metadata {
     /// The first cut of this format sets it.
     #[serde(default)]
     pub cluster_version: u32,
+    /// The recent terminations of sessions.
+    #[serde(default)]
+    pub terminations: Arc<Terminations>,
 }
 
 /// One change to the [`Metadata`].
@@ -244,6 +248,8 @@ pub enum MetadataChange {
     SetClusterVersion(u32),
     /// See [`Catalog::commit_operations`].
     Ddl(Vec<CatalogOp>),
+    /// Adds a termination.
+    RecordTermination(Termination),
 }
 
 /// The changes that lead from the previous metadata version to `version`.
@@ -292,6 +298,9 @@ impl Metadata {
             }
             MetadataChange::SetPlacement(view, nodes) => self.set_placement(*view, nodes),
             MetadataChange::ChangeLayout(view, change) => self.change_layout(*view, change, timestamp),
+            MetadataChange::RecordTermination(termination) => {
+                Arc::make_mut(&mut self.terminations).insert(termination, self.version);
+            }
             MetadataChange::SetThrottles(..) => {}
         }
         Ok(())

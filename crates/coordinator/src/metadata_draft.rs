@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use tidemark_catalog::metadata::{
-    Metadata, MetadataChange, MetadataUpdate, NodeDescriptor, NodeStatus, PROCESS_ID_RANGE, Role,
+    Metadata, MetadataChange, MetadataUpdate, NodeDescriptor, NodeStatus, PROCESS_ID_RANGE, Role, Termination,
 };
 use tidemark_catalog::{CatalogDependencies, CatalogOp};
 use tidemark_protocol::control::Registration;
@@ -30,6 +30,7 @@ pub(crate) enum ChangeRequest {
     RecordLostCut { name: String, seen: Timestamp },
     ResetWitnesses,
     ActivateVersion(u32),
+    RecordTerminations(Vec<Termination>),
 }
 
 /// The next metadata version, and the changes that lead to it.
@@ -104,6 +105,10 @@ impl MetadataDraft {
             }
             ChangeRequest::ActivateVersion(version) => {
                 plan_activation(&self.metadata, version).map(|change| self.push_changes(change))
+            }
+            ChangeRequest::RecordTerminations(terminations) => {
+                self.push_changes(terminations.into_iter().map(MetadataChange::RecordTermination));
+                Ok(())
             }
             ChangeRequest::ResetWitnesses => self.try_push_change(reset_witnesses(&self.metadata)?),
             ChangeRequest::Drain(name) => {

@@ -338,6 +338,9 @@ impl LeaderTerm {
             ControlRequest::ActivateVersion { request_id, version } => {
                 self.change_metadata(request_id, ChangeRequest::ActivateVersion(version)).await
             }
+            ControlRequest::RecordTerminations { request_id, terminations } => {
+                self.change_metadata(request_id, ChangeRequest::RecordTerminations(terminations)).await
+            }
             ControlRequest::AdvanceTimeline(timestamp) => self.advance_timeline(timestamp).await,
             ControlRequest::ProbeAddress(address) => {
                 let client = RpcClient::<(), NodeHealth>::new(&self.coordinator.network, &address, Service::Health);

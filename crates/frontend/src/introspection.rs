@@ -135,7 +135,11 @@ impl RelationBuilder<'_> {
         let latest = &self.frontend.node.control.get_metadata().catalog;
         let views = latest.list_transitive_dependencies(id);
         let mut ends = views.iter().flat_map(|view| self.metadata.catalog.list_former_definitions(view.id));
+        // A report has no age limit, and can outlive every record of the query that has failed.
+        let has_former_query =
+            views.iter().any(|view| view.get_query_timestamp() > view.created_at && view.as_table().is_none());
         latest.may_read_inputs(self.user, id)
+            && (!has_former_query || self.may_read_all_data())
             && ends.all(|(end, _)| latest.rewind_to(end - 1).list_hidden_tables(&self.user.name, id).is_empty())
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidemark_catalog::copy_selection::CopyDemands;
-use tidemark_catalog::metadata::{Metadata, MetadataUpdate, Role};
+use tidemark_catalog::metadata::{Metadata, MetadataUpdate, Role, Termination};
 use tidemark_catalog::{CatalogDependencies, CatalogOp};
 use tidemark_repr::{CollectionId, LogId, NodeId, PartitionId, SqlResult, Timestamp};
 use tidemark_runtime::VersionRange;
@@ -306,6 +306,13 @@ pub enum ControlRequest {
     PlanStages(Vec<CatalogOp>),
     /// Returns when each table last changed.
     FetchLastChanges,
+    /// Records calls of `pg_terminate_backend`.
+    RecordTerminations {
+        /// Identifies the request among its retries.
+        request_id: RequestId,
+        /// The calls.
+        terminations: Vec<Termination>,
+    },
 }
 
 /// The answer to a [`ControlRequest`].

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tidemark_catalog::CatalogOp;
-use tidemark_catalog::metadata::{Metadata, Role};
+use tidemark_catalog::metadata::{Metadata, Role, Termination};
 use tidemark_protocol::backpressure::{WriteLimits, WriteUsage};
 use tidemark_protocol::control::{
     ClusterDescription, CommitDecision, CommitOutcome, ControlRequest, ControlResponse, LogStatus, Registration,
@@ -372,6 +372,20 @@ impl ControlClient {
     /// Raises the cluster version to `version`, which every node must speak.
     pub async fn activate_version(&self, version: u32) -> SqlResult<Timestamp> {
         self.change_metadata(None, |request_id| ControlRequest::ActivateVersion { request_id, version }).await
+    }
+
+    /// Records `terminations`, and waits until they are published.
+    pub async fn record_terminations(&self, terminations: &[Termination]) -> SqlResult<()> {
+        // Every node scans its list for each of them, so one cut takes only a few.
+        const MAX_BATCH_SIZE: usize = 256;
+        for batch in terminations.chunks(MAX_BATCH_SIZE) {
+            self.change_metadata(None, |request_id| ControlRequest::RecordTerminations {
+                request_id,
+                terminations: batch.to_vec(),
+            })
+            .await?;
+        }
+        Ok(())
     }
 
     /// Makes all later cuts greater than `timestamp`, and returns the timestamp of a published one.

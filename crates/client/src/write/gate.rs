@@ -7,8 +7,10 @@
 //!
 //! An attempt first chooses its deadline from a base timestamp. The gate waits until that timestamp and its metadata are
 //! known to be published, and only then checks the session and the registration. If both are intact, the base precedes `t`.
+//! The same holds for a client of a transaction pool, whose termination is part of that metadata.
 
 use parking_lot::Mutex;
+use tidemark_catalog::metadata::Metadata;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
 use tokio::time::{Instant, timeout_at};
 
@@ -22,13 +24,13 @@ struct GateState {
 
 /// Admits the attempts of one commit of a session, and records their deadlines.
 pub struct CommitGate {
-    is_terminated: Box<dyn Fn() -> bool + Send + Sync>,
+    is_terminated: Box<dyn Fn(&Metadata) -> bool + Send + Sync>,
     state: Mutex<GateState>,
 }
 
 impl CommitGate {
     /// Creates a gate that admits no attempt once the session `is_terminated`.
-    pub fn new(is_terminated: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+    pub fn new(is_terminated: impl Fn(&Metadata) -> bool + Send + Sync + 'static) -> Self {
         Self { is_terminated: Box::new(is_terminated), state: Mutex::default() }
     }
 
@@ -59,7 +61,7 @@ impl CommitGate {
             return Err(build_error("this frontend has left the deployment").with_hint("Connect to another frontend."));
         }
         let mut state = self.state.lock();
-        if state.is_closed || (self.is_terminated)() {
+        if state.is_closed || (self.is_terminated)(&metadata) {
             return Err(build_error("the session has ended"));
         }
         state.last_deadline = Some(deadline);

@@ -1,6 +1,7 @@
 //! The values that expressions read from their session.
 
 use std::borrow::Cow;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidemark_expr::clock::uses_mz_now;
 use tidemark_expr::{Context, ContextValue, ScalarExpr};
@@ -17,6 +18,8 @@ pub struct SessionContext<'a> {
     /// The value of `mz_now()`, unless the snapshot is unconfirmed.
     pub timestamp: Option<Timestamp>,
     pub process_id: i32,
+    /// Set when `process_id` is read.
+    pub has_read_process_id: &'a AtomicBool,
     pub transaction_start_us: i64,
     pub statement_start_us: i64,
     pub is_read_only: bool,
@@ -31,6 +34,7 @@ macro_rules! borrow_context {
             settings: &$session.settings,
             timestamp: (!$session.transaction.is_snapshot_unconfirmed).then_some($timestamp),
             process_id: $session.connection.get_handle().process_id,
+            has_read_process_id: &$session.has_read_process_id,
             transaction_start_us: $session.transaction.start_us.unwrap_or($session.statement_start_us),
             statement_start_us: $session.statement_start_us,
             is_read_only: $session.is_read_only(),
@@ -70,7 +74,10 @@ impl Context for SessionContext<'_> {
             ContextValue::StatementTimestamp => Datum::TimestampTz(self.statement_start_us),
             ContextValue::CurrentUser => Datum::Text(&self.settings.bind_context.user.name),
             ContextValue::SessionUser => Datum::Text(&self.settings.bind_context.user.get_session_user().name),
-            ContextValue::BackendPid => Datum::Int(self.process_id.into()),
+            ContextValue::BackendPid => {
+                self.has_read_process_id.store(true, Ordering::Relaxed);
+                Datum::Int(self.process_id.into())
+            }
             ContextValue::Setting { name, missing_ok } => match self.get_setting(name) {
                 Ok(text) => return Ok(Row::pack([Datum::Text(&text)])),
                 Err(_) if *missing_ok => Datum::Null,
@@ -84,7 +91,7 @@ impl Context for SessionContext<'_> {
 impl Session {
     /// Returns the present values of the session, for a statement at `timestamp` that outlives them.
     pub(super) fn capture_context(&self, timestamp: Timestamp) -> impl Context + Send + Sync + use<> {
-        let settings = self.settings.share_values();
+        let (settings, has_read_process_id) = (self.settings.share_values(), self.has_read_process_id.clone());
         let SessionContext {
             timestamp,
             process_id,
@@ -100,6 +107,7 @@ impl Session {
                 settings: &settings,
                 timestamp,
                 process_id,
+                has_read_process_id: &has_read_process_id,
                 transaction_start_us,
                 statement_start_us,
                 is_read_only,

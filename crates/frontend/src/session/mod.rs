@@ -41,6 +41,7 @@ mod write;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidemark_protocol::sessions::SessionState;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
@@ -63,6 +64,8 @@ pub struct Session {
     frontend: Arc<Frontend>,
     thread: Arc<SessionThread>,
     connection: Connection,
+    /// Whether a statement has evaluated `pg_backend_pid()` since the last `ReadyForQuery`.
+    has_read_process_id: Arc<AtomicBool>,
     settings: Settings,
     timeline: SessionTimeline,
     transaction: TransactionState,
@@ -94,6 +97,7 @@ impl Session {
             frontend,
             thread,
             connection,
+            has_read_process_id: Arc::default(),
             timeline: SessionTimeline::new(read_timestamp, values.min_timestamp),
             settings: Settings::new(values),
             transaction: TransactionState::default(),
@@ -218,6 +222,11 @@ impl Session {
             Block::Explicit => (TransactionStatus::InBlock, SessionState::IdleInTransaction),
             Block::Failed => (TransactionStatus::Failed, SessionState::IdleInFailedTransaction),
         };
+        let has_read_process_id = self.has_read_process_id.swap(false, Ordering::Relaxed);
+        if has_read_process_id {
+            let version = self.frontend.node.control.get_metadata().version;
+            self.settings.add_process_id(self.connection.get_handle().process_id, version);
+        }
         let have_settings_changed = self.settings.report_changes(&mut self.connection.output);
         {
             let mut activity = self.connection.get_handle().activity.lock();

@@ -48,7 +48,8 @@ impl Session {
             // `RESET` is never confined to the block, so that it cannot leave a stale mode behind.
             (ISOLATION_SETTING, _) => return self.set_isolation(value, is_local || (is_in_block && value.is_some())),
             ("datestyle", Some(text)) if !is_in_block && !is_local => {
-                return self.change_isolation(|settings| settings.set_pooled_date_style(text));
+                let statement = self.connection.get_handle().activity.lock().query.clone().unwrap_or_default();
+                return self.change_isolation(|settings| settings.set_pooled_date_style(text, &statement));
             }
             _ => self.settings.set_value(name, value, is_local)?,
         }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::pin::pin;
 
 use tidemark_catalog::Catalog;
+use tidemark_catalog::metadata::Termination;
 use tidemark_expr::{Context, ContextValue, ScalarExpr};
 use tidemark_protocol::sessions::{Signal, SignalAuthority};
 use tidemark_query::{PreparedQuery, StatementContext, Transaction, WaitReport};
@@ -144,10 +145,14 @@ impl Session {
     /// Calls the functions with side effects whose arguments are in the rows of `source`.
     pub(super) async fn apply_pending_effects(&mut self, source: &mut RowSource) -> SqlResult<()> {
         let effects = std::mem::take(&mut source.pending_effects);
+        let mut terminations = Vec::new();
         for row in source.rows.iter_mut().take_while(|_| !effects.is_empty()) {
             for (column, effect) in &effects {
-                *row = Box::pin(self.apply_effect(effect, row, *column)).await?;
+                *row = Box::pin(self.apply_effect(effect, row, *column, &mut terminations)).await?;
             }
+        }
+        if !terminations.is_empty() {
+            Box::pin(self.publish_terminations(&terminations)).await?;
         }
         Ok(())
     }
@@ -355,7 +360,13 @@ impl Session {
     }
 
     /// Calls the function whose arguments are in `column`, and returns `row` with its result instead.
-    async fn apply_effect(&mut self, effect: &Effect, row: &Row, column: usize) -> SqlResult<Row> {
+    async fn apply_effect(
+        &mut self,
+        effect: &Effect,
+        row: &Row,
+        column: usize,
+        terminations: &mut Vec<Termination>,
+    ) -> SqlResult<Row> {
         let mut datums = row.unpack();
         let arguments = datums[column].as_array().map(RowRef::unpack).unwrap_or_default();
         let signal = match (effect, &arguments[..]) {
@@ -395,7 +406,9 @@ impl Session {
                 SignalAuthority::Role(user.without_session_user())
             };
             datums[column] = Datum::Bool(match signal {
-                Signal::Terminate => Box::pin(self.terminate_session(process_id as i32, authority)).await?,
+                Signal::Terminate => {
+                    Box::pin(self.terminate_session(process_id as i32, authority, terminations)).await?
+                }
                 _ => {
                     let delivery = self.frontend.sessions.send_signal(process_id as i32, signal, authority);
                     self.connection.wait_for(delivery).await??

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
+use tidemark_catalog::metadata::{Metadata, Termination};
 use tidemark_client::{CommitGate, ControlClient};
 use tidemark_protocol::sessions::{Signal, SignalAuthority};
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp, planted};
@@ -33,8 +34,9 @@ impl Session {
         start_commit: impl FnOnce(Arc<Frontend>, Arc<CommitGate>) -> RunningCommit,
     ) -> SqlResult<SqlResult<()>> {
         assert!(self.timeline.pending_floor.is_none(), "a commit has a snapshot, which resolves the previous commit");
-        let handle = self.connection.share_handle();
-        let gate = Arc::new(CommitGate::new(move || handle.has_signal(Signal::Terminate)));
+        let (handle, is_terminated) = (self.connection.share_handle(), self.build_termination_test());
+        let gate =
+            Arc::new(CommitGate::new(move |metadata| handle.has_signal(Signal::Terminate) || is_terminated(metadata)));
         let mut running = Some(start_commit(self.frontend.clone(), gate.clone()));
         // An interruption can unwind a poll. `running` keeps the future only if it may be polled again.
         let outcome = self.connection.wait_for(poll_fn(|context| {
@@ -48,7 +50,9 @@ impl Session {
                 self.timeline.record_commit(timestamp);
                 return Ok(Ok(()));
             }
-            Ok(Err(refusal)) if refusal.state != SqlState::STATEMENT_COMPLETION_UNKNOWN => return Ok(Err(refusal)),
+            Ok(Err(refusal)) if refusal.state != SqlState::STATEMENT_COMPLETION_UNKNOWN => {
+                return Box::pin(self.end_terminated_client()).await.map(|()| Err(refusal));
+            }
             Ok(Err(cause)) | Err(cause) => cause,
         };
         let Some(deadline) = gate.close_admission() else { return Err(cause) };
@@ -79,19 +83,55 @@ impl Session {
         Ok(())
     }
 
-    /// Terminates the session `process_id`, and returns whether it existed. In both cases its attempts have deadlines within
-    /// one lifetime of this session's next read timestamp.
-    pub(super) async fn terminate_session(&mut self, process_id: i32, authority: SignalAuthority) -> SqlResult<bool> {
+    /// Terminates the session `process_id`, adds the call to `terminations`, and returns whether the session existed.
+    pub(super) async fn terminate_session(
+        &mut self,
+        process_id: i32,
+        authority: SignalAuthority,
+        terminations: &mut Vec<Termination>,
+    ) -> SqlResult<bool> {
         // The metadata must include the frontend of that session.
         self.ask_oracle().await?;
+        let role_oid = if let SignalAuthority::Role(role) = &authority { Some(role.oid) } else { None };
+        terminations.push(Termination { process_id, role_oid });
         let delivery = self.frontend.sessions.send_signal(process_id, Signal::Terminate, authority);
-        let is_found = self.connection.wait_for(delivery).await??;
-        if !is_found {
-            // A paused process can still have the session. It starts attempts until its replacement or removal is published.
-            self.wait_until_published(self.frontend.node.control.get_metadata().timestamp).await?;
-        }
+        self.connection.wait_for(delivery).await?
+    }
+
+    /// Publishes `terminations`. The attempts of their sessions, and of those sessions' clients elsewhere in a transaction
+    /// pool, then have deadlines within one lifetime of this session's next read timestamp.
+    ///
+    /// A paused process can still have a session that was not found. Its replacement or removal is in an earlier cut.
+    pub(super) async fn publish_terminations(&mut self, terminations: &[Termination]) -> SqlResult<()> {
+        let recording = self.frontend.node.control.record_terminations(terminations);
+        self.connection.wait_for(recording).await?.map_err(|cause| {
+            SqlError::new(SqlState::CANNOT_CONNECT_NOW, format!("cannot record the termination: {}", cause.message))
+        })?;
         self.timeline.discard_oracle_answer();
-        Ok(is_found)
+        Ok(())
+    }
+
+    /// Returns a test of whether a metadata version terminates the present client through another session of its pool.
+    fn build_termination_test(&self) -> impl Fn(&Metadata) -> bool + Send + Sync + use<> {
+        let own_id = self.connection.get_handle().process_id;
+        // A signal reaches a client that has identified only this session.
+        let identity = self.settings.client_identity.filter(|identity| identity.process_ids != [own_id; 2]);
+        let client = identity.map(|identity| (identity, self.settings.bind_context.user.get_session_user().clone()));
+        move |metadata| {
+            client.as_ref().is_some_and(|(identity, user)| {
+                metadata.terminations.may_contain(&identity.process_ids, user, identity.start_version)
+            })
+        }
+    }
+
+    /// Ends the session if its client is terminated. The pool then disconnects that client, which could never commit again.
+    async fn end_terminated_client(&mut self) -> SqlResult<()> {
+        if !self.build_termination_test()(&self.frontend.node.control.get_metadata()) {
+            return Ok(());
+        }
+        let process_id = self.connection.get_handle().process_id;
+        self.frontend.sessions.send_signal(process_id, Signal::Terminate, SignalAuthority::Superuser).await?;
+        self.connection.check_interruptions()
     }
 }
 

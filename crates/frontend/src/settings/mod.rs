@@ -15,6 +15,7 @@ pub use definitions::{
     DEFINITIONS, Definition, ISOLATION_SETTING, STRICT_SERIALIZABLE, find_definition, format_boolean, format_isolation,
     parse_boolean,
 };
+use report::ClientIdentity;
 pub use role::{ROLE_SETTING, resolve_role};
 use tidemark_catalog::RoleIdentity;
 use tidemark_repr::{SqlError, SqlResult, SqlState, Timestamp};
@@ -169,6 +170,10 @@ pub struct Settings {
     reported: Option<SettingsSnapshot>,
     /// Whether a statement has chosen the session's isolation since then.
     has_unreported_choice: bool,
+    /// What `pg_backend_pid()` has returned to the present client. No rollback and no `RESET` changes it.
+    pub client_identity: Option<ClientIdentity>,
+    /// The one that the client was last told.
+    reported_identity: Option<ClientIdentity>,
 }
 
 impl Settings {
@@ -181,7 +186,15 @@ impl Settings {
     pub fn new(initial: Values) -> Self {
         let initial = Arc::new(initial);
         let state = SettingsSnapshot { current: initial.clone(), committed: initial.clone() };
-        Self { state, rollback_state: None, initial, reported: None, has_unreported_choice: false }
+        Self {
+            state,
+            rollback_state: None,
+            initial,
+            reported: None,
+            has_unreported_choice: false,
+            client_identity: None,
+            reported_identity: None,
+        }
     }
 
     /// Sets `name` to `text`, or to its initial value. A local value ends with the transaction.

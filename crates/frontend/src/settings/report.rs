@@ -10,6 +10,9 @@
 //!
 //! A pooler gives the settings of its first session to all later clients. So a stale mode from the role or the options is
 //! reported as `default`, which stands for the initial mode of whichever session it is set in.
+//!
+//! The results of `pg_backend_pid()` follow a client in the same way, as a further element. So whichever session runs its
+//! write knows which calls of `pg_terminate_backend` forbid the commit.
 
 use std::sync::Arc;
 
@@ -24,11 +27,45 @@ const DATE_STYLE_SETTING: &str = "DateStyle";
 const ISOLATION_SEPARATOR: &str = ", transaction_isolation=";
 /// Stands for the mode in which a session has started.
 const INITIAL_ISOLATION: &str = "default";
+/// Precedes the [`ClientIdentity`] in the reported `DateStyle`.
+const IDENTITY_SEPARATOR: &str = ", backend_pid=";
+/// Part of the statement with which pgbouncer passes a session to another client.
+const POOLER_ASSIGNMENT: &str = "SET DateStyle='";
+
+/// The sessions whose process identifiers a client may have stored.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ClientIdentity {
+    /// Its first and its latest result of `pg_backend_pid()`.
+    pub process_ids: [i32; 2],
+    /// A metadata version from before the first.
+    pub start_version: u64,
+}
+
+impl ClientIdentity {
+    fn parse(text: &str) -> Option<Self> {
+        let (process_ids, start_version) = text.split_once('@')?;
+        let (first, latest) = process_ids.split_once('/')?;
+        Some(Self {
+            process_ids: [first.parse().ok()?, latest.parse().ok()?],
+            start_version: start_version.parse().ok()?,
+        })
+    }
+}
 
 impl Settings {
+    /// Records that the client has read `process_id` while the metadata had `version`.
+    pub fn add_process_id(&mut self, process_id: i32, version: u64) {
+        let first = ClientIdentity { process_ids: [process_id; 2], start_version: version };
+        self.client_identity.get_or_insert(first).process_ids[1] = process_id;
+    }
+
     /// Tells the client of the reported settings that changed. Returns whether any value may have.
     pub fn report_changes(&mut self, output: &mut Output) -> bool {
-        if self.reported.as_ref().is_some_and(|reported| Arc::ptr_eq(&reported.current, &self.state.current)) {
+        let has_new_identity =
+            std::mem::replace(&mut self.reported_identity, self.client_identity) != self.client_identity;
+        if !has_new_identity
+            && self.reported.as_ref().is_some_and(|reported| Arc::ptr_eq(&reported.current, &self.state.current))
+        {
             return false;
         }
         let previous = self.reported.replace(self.state.clone());
@@ -36,7 +73,7 @@ impl Settings {
         let has_unreported_choice = std::mem::take(&mut self.has_unreported_choice);
         for definition in DEFINITIONS.iter().filter(|definition| definition.is_reported) {
             let text = self.format_report(&self.state, definition);
-            if (has_unreported_choice && definition.name == DATE_STYLE_SETTING)
+            if ((has_unreported_choice || has_new_identity) && definition.name == DATE_STYLE_SETTING)
                 || previous.as_ref().is_none_or(|previous| self.format_report(previous, definition) != text)
             {
                 output.write_parameter_status(definition.name, &text);
@@ -45,8 +82,16 @@ impl Settings {
         true
     }
 
-    /// Sets `DateStyle` for the session to `text`, and the isolation to the one with which `text` would be reported.
-    pub fn set_pooled_date_style(&mut self, text: &str) -> SqlResult<()> {
+    /// Sets `DateStyle` for the session to `text`, and the isolation and the identity to those with which `text` would be
+    /// reported. An identity remains if the client itself has sent the `statement`.
+    pub fn set_pooled_date_style(&mut self, mut text: &str, statement: &str) -> SqlResult<()> {
+        if let Some((rest, suffix)) = text.split_once(IDENTITY_SEPARATOR)
+            && let Some(identity) = ClientIdentity::parse(suffix)
+        {
+            (text, self.client_identity) = (rest, Some(identity));
+        } else if statement.contains(POOLER_ASSIGNMENT) {
+            self.client_identity = None;
+        }
         if let Some((date_style, isolation)) = text.split_once(ISOLATION_SEPARATOR) {
             self.set_value(ISOLATION_SETTING, Some(isolation).filter(|text| *text != INITIAL_ISOLATION), false)?;
             return self.set_value(DATE_STYLE_SETTING, Some(date_style), false);
@@ -59,13 +104,19 @@ impl Settings {
 
     fn format_report(&self, state: &SettingsSnapshot, definition: &Definition) -> String {
         let text = state.current.get_text(definition.name).unwrap_or(definition.default);
-        match state.committed.isolation {
-            _ if definition.name != DATE_STYLE_SETTING => text.to_owned(),
+        let text = match state.committed.isolation {
+            _ if definition.name != DATE_STYLE_SETTING => return text.to_owned(),
             chosen if state.committed.is_isolation_chosen => {
                 format!("{text}{ISOLATION_SEPARATOR}{}", format_isolation(chosen))
             }
             Isolation::StrictSerializable => text.to_owned(),
             _ => format!("{text}{ISOLATION_SEPARATOR}{INITIAL_ISOLATION}"),
+        };
+        match self.client_identity {
+            Some(ClientIdentity { process_ids: [first, latest], start_version }) => {
+                format!("{text}{IDENTITY_SEPARATOR}{first}/{latest}@{start_version}")
+            }
+            None => text,
         }
     }
 }

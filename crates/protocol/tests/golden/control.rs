@@ -122,6 +122,7 @@ fn list_metadata_changes() -> Vec<MetadataChange> {
         MetadataChange::ChangeLayout(COLLECTION, LayoutChange::Retire),
         MetadataChange::ChangeLayout(PhysicalPlan::get_exchange_id(0), LayoutChange::Drop),
         MetadataChange::SetThrottles(NODE, vec![COLLECTION]),
+        MetadataChange::RecordTermination(TERMINATION),
         MetadataChange::SetCopy(
             COLLECTION,
             Some(CopyDescriptor { generation: 2, created_at: 3, columns: vec![4], column_count: 5 }),
@@ -142,6 +143,8 @@ fn list_metadata_changes() -> Vec<MetadataChange> {
         ),
     ]
 }
+
+const TERMINATION: Termination = Termination { process_id: 5, role_oid: Some(6) };
 
 fn build_metadata() -> Metadata {
     let mut changes = list_metadata_changes();
@@ -281,6 +284,7 @@ fn control_messages_keep_their_bytes() {
         ControlRequest::ProbeAddress("a".into()),
         ControlRequest::ResetWitnesses(RequestId::new(1, 2)),
         ControlRequest::ActivateVersion { request_id, version: 5 },
+        ControlRequest::RecordTerminations { request_id, terminations: vec![TERMINATION] },
         ControlRequest::FetchLastChanges,
     ];
     let nodes = vec![NodeDescription {

@@ -205,6 +205,29 @@ async fn a_client_of_pgbouncer_keeps_a_mode_that_its_session_already_had() {
 }
 
 #[tokio::test]
+#[ignore = "needs tests/clients/run"]
+async fn a_terminated_client_of_pgbouncer_commits_in_no_other_session() {
+    let cluster = TestCluster::start_small();
+    let (admin, pooler) = (cluster.connect(0).await, Pooler::start(&cluster).await);
+    let (writer, other) = (pooler.connect().await, pooler.connect().await);
+    let stored_pid = query_integer(&writer, "CREATE TABLE ledger (id int); SELECT pg_backend_pid()").await;
+    query_rows(&writer, "SET DateStyle TO 'ISO'; RESET ALL").await;
+    // The pool replaces its session, as it does after `server_lifetime`.
+    other.batch_execute("SET idle_in_transaction_session_timeout = 1; BEGIN; TABLE ledger").await.ok();
+    wait_until(async || if other.is_closed() { Ok(()) } else { Err("the session remains".to_owned()) }).await;
+    query_rows(&writer, "INSERT INTO ledger VALUES (1)").await;
+    let other = pooler.connect().await;
+    let other_pid = query_integer(&other, "SELECT pg_backend_pid()").await;
+    assert_ne!(other_pid, stored_pid);
+
+    assert_eq!(query_rows(&admin, &format!("SELECT pg_terminate_backend({stored_pid})")).await, ["f"]);
+    query_rows(&other, "INSERT INTO ledger VALUES (2)").await;
+    query_rows(&pooler.connect().await, "INSERT INTO ledger VALUES (3)").await;
+    writer.batch_execute("INSERT INTO ledger VALUES (4)").await.unwrap_err();
+    assert_eq!(query_rows(&admin, "SELECT id FROM ledger ORDER BY id").await, ["1", "2", "3"]);
+}
+
+#[tokio::test]
 async fn a_time_zone_may_be_an_interval() {
     let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
     let show = "SELECT current_setting('TimeZone'), timestamptz '2024-03-01 12:00Z'";

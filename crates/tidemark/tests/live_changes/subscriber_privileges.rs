@@ -107,3 +107,34 @@ async fn the_error_of_an_intermediate_definition_omits_hidden_values() {
     let result = try_query(&analyst, &format!("SUBSCRIBE rates AS OF {start} UP TO {failing_time} + 1")).await;
     assert_eq!(result, Err(("22P02".to_owned(), "invalid input syntax".to_owned())));
 }
+
+#[tokio::test]
+async fn a_stale_report_quotes_no_value_of_an_evicted_definition() {
+    let flags = ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=2", "--workers-per-cluster=1"];
+    let cluster = TestCluster::start(&flags);
+    let client = cluster.connect(0).await;
+    let cluster_sql = "SELECT cluster FROM tidemark.nodes WHERE role = 'compute' ORDER BY name";
+    let cluster_names = query_rows(&client, cluster_sql).await;
+    let define_rates = |table| {
+        format!(
+            "CREATE OR REPLACE MATERIALIZED VIEW rates IN CLUSTER \"{}\" AS SELECT rate::int FROM {table}",
+            cluster_names[0]
+        )
+    };
+    let setup = format!(
+        "CREATE ROLE analyst; CREATE TABLE contracts (rate text); CREATE TABLE prices (rate text); {};
+         CREATE MATERIALIZED VIEW report IN CLUSTER \"{}\" AS TABLE rates; GRANT SELECT ON prices, rates, report TO analyst",
+        define_rates("contracts"),
+        cluster_names[1]
+    );
+    query_rows(&client, &setup).await;
+    query_rows(&client, "INSERT INTO contracts VALUES ('confidential')").await;
+    let quotes_value = "SELECT error LIKE '%confidential%' FROM tidemark.view_statistics WHERE name = 'report'";
+    wait_until_rows(&client, quotes_value, &["t"]).await;
+    cluster.get_node("compute-1").send_signal(libc::SIGSTOP);
+    query_rows(&client, &define_rates("prices")).await;
+    evict_catalog_history(&client).await;
+    assert_ne!(query_rows(&connect_with_role(&cluster, "analyst").await, quotes_value).await, ["t"]);
+    assert_eq!(query_rows(&client, quotes_value).await, ["t"]);
+    cluster.get_node("compute-1").send_signal(libc::SIGCONT);
+}
