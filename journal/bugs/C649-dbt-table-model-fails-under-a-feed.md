@@ -16,5 +16,7 @@ order explains. Running the block again at its commit, because the client has se
 
 **Remainder.** Under a feed it still gives 40001 if it takes over 3.5 s, or follows another read of its transaction, as in a model with a contract.
 
+A later statement cannot run again in the same way: all reads of a transaction share one timestamp, and its earlier results and DDL depend on that one. No fix of this was built.
+
 **Test.** `a_table_is_created_from_one_that_a_feed_writes` (live_changes).
 The end-to-end test fails on 86331099. The script and its control pass.
