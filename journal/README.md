@@ -736,6 +736,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [X1052: after an eviction, a role reads a replaced definition at a time when it lacked access](bugs/X1052-evicted-revocation-exposes-replaced-definition.md)
 - [X1124: a source accepts two certificates that libpq refuses](bugs/X1124-client-certificate-is-accepted.md)
 - [X1127: a role that is removed from the `grants` of a `live_view` keeps its access](bugs/X1127-dbt-live-view-keeps-grants.md)
+- [X1128: `tidemark.view_statistics` quotes a hidden value from a replaced definition](bugs/X1128-stale-report-quotes-hidden-value.md)
 - [The available memory of a cgroup is overestimated](bugs/cgroup-memory-is-overestimated.md)
 - [An unreadable log entry gives a result that openraft forbids](bugs/empty-read-violates-raft-contract.md)
 - [A file size limit ends the node](bugs/file-size-limit-ends-node.md)
