@@ -23,6 +23,7 @@ the allocations that come in one piece. Concurrent computations add up their cla
 
 **Tried.** 29 expressions as scans and as constants, 6 views and 15 other statements, on nodes of 128 MiB. After the generic checks, `to_char` still reached 635 MiB with a template of 20 MB,
 and `lpad` and `encode` passed the cap by 1 to 3 MiB. Those and `format` have checks of their own.
+Under the overload test, a frontend of 256 MiB reached 305 MiB. By reading, a folded constant was copied once more without a check, which it now has.
 
 **Rejected.** Waiting for memory. The computation keeps its earlier values meanwhile, so two of them can wait for each other.
 

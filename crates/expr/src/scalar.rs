@@ -295,7 +295,7 @@ impl ScalarExpr {
     /// and an array that is too large to be built, because a list after `IN` is evaluated without one.
     fn fold_call(&mut self) {
         let is_array = matches!(self, Self::Call { function: Function::MakeArray, .. });
-        match self.evaluate(&[], &Arena::new()).map(|value| Row::pack([value])) {
+        match Row::try_pack([self.evaluate(&[], &Arena::new())]) {
             Ok(row) if try_retain_constant(row.as_bytes().len()) => *self = Self::Literal(row),
             Ok(_) => {}
             Err(error) if is_array && error.state == SqlState::PROGRAM_LIMIT_EXCEEDED => {}
