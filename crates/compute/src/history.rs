@@ -11,6 +11,7 @@
 //! A restoration ends only when each held time has its rows or a stored error, or an input has refused it as compacted.
 //! Every other failure is retried for as long as the time is held.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -22,7 +23,7 @@ use tidemark_repr::memory::MemoryPool;
 use tidemark_repr::{SqlError, SqlState, Timestamp};
 use tidemark_timeline::{Backoff, Compaction};
 
-use crate::replay::{Interruption, Replay};
+use crate::replay::{InputWaits, Interruption, Replay};
 use crate::replay_plan::{Attempt, ReplayPlan};
 use crate::view::{COMPACTED_RETRY_DELAY, View};
 
@@ -40,6 +41,12 @@ const RETRY_MARGIN_MS: u64 = 200;
 
 /// How long an attempt keeps its slot without input. It grows while attempts compute nothing, so slow inputs suffice.
 const STALL_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(32));
+
+/// How long each reader's attempt waits for input during a rotation. It grows with each round, so slow inputs suffice.
+const ROTATION_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(3600));
+
+/// A stall at a further time takes a slot again.
+const MAX_STALLED_TIME_COUNT: usize = 256;
 
 /// The delays after an input or the disk has failed.
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(8));
@@ -107,17 +114,27 @@ struct Restoration<'a> {
     error_times: Range<Timestamp>,
     /// Whether a step has failed right after its snapshot, whose rows no earlier change may lead to.
     stores_all_snapshots: bool,
+    /// The times after which the inputs of an attempt were silent.
+    stalled_times: BTreeSet<Timestamp>,
+    /// Whether the readers [take turns](crate::replay).
+    is_rotating: bool,
 }
 
 /// What has failed since an attempt last stored changes.
 struct Retries {
     compacted_count: u64,
     stall_timeout: Backoff,
+    rotation_timeout: Backoff,
     failure_backoff: Backoff,
 }
 
 impl Retries {
-    const NONE: Self = Self { compacted_count: 0, stall_timeout: STALL_TIMEOUT, failure_backoff: FAILURE_BACKOFF };
+    const NONE: Self = Self {
+        compacted_count: 0,
+        stall_timeout: STALL_TIMEOUT,
+        rotation_timeout: ROTATION_TIMEOUT,
+        failure_backoff: FAILURE_BACKOFF,
+    };
 }
 
 impl<'a> Restoration<'a> {
@@ -130,6 +147,8 @@ impl<'a> Restoration<'a> {
             retries: Retries::NONE,
             error_times: 0..0,
             stores_all_snapshots: false,
+            stalled_times: BTreeSet::new(),
+            is_rotating: false,
         }
     }
 
@@ -138,13 +157,19 @@ impl<'a> Restoration<'a> {
         let view = self.view;
         let _ = tokio::time::timeout(HYDRATION_WAIT_TIMEOUT, view.worker.hydrating_views.closed()).await;
         let (mut compaction_watch, mut preferred_since) = (view.worker.control.watch_compaction(), None);
-        while let Some(attempt) = self.choose_attempt(preferred_since.take()) {
+        while let Some((rotation_since, attempt)) = self.choose_attempt(preferred_since.take()) {
             let has_expired =
                 |compaction: &Arc<Compaction>| compaction.get_partition_since(view.get_partition_id()) >= attempt.last;
+            let waits = InputWaits {
+                stall_timeout: self.retries.stall_timeout.get_delay(),
+                has_stalled_at_start: self.stalled_times.contains(&attempt.since),
+                rotation_timeout: self.is_rotating.then(|| self.retries.rotation_timeout.get_delay()),
+                rotation_since,
+            };
             let replay = Replay::new(view, self.partition, self.as_of, &mut self.plan, attempt);
             let (cursor, result) = tokio::select! {
                 biased;
-                outcome = replay.run_attempt(self.retries.stall_timeout.get_delay()) => outcome,
+                outcome = replay.run_attempt(waits) => outcome,
                 true = async { compaction_watch.wait_for(has_expired).await.is_ok() } => continue,
             };
             if cursor > attempt.since && !matches!(result, Err(Interruption::WriteFailed(_))) {
@@ -166,19 +191,27 @@ impl<'a> Restoration<'a> {
     ///
     /// An attempt computes one definition and the switch to the next, and the later definitions go first. Their inputs are then
     /// restored when a switch needs them, so no attempt waits for those with its slot, and no two views wait for each other.
-    fn choose_attempt(&self, preferred_since: Option<Timestamp>) -> Option<Attempt> {
+    /// During a rotation, it computes the definition at its start instead.
+    ///
+    /// Returns the first pending time from that start, and the attempt.
+    fn choose_attempt(&self, preferred_since: Option<Timestamp>) -> Option<(Timestamp, Attempt)> {
         let required_since = self.view.get_required_since();
         let requested_times = self.partition.upgrade()?.list_requested_times();
         let starts = preferred_since.into_iter().chain(requested_times).chain([required_since]);
         let mut starts = starts.filter(|since| *since >= required_since);
-        let attempt = starts.find_map(|since| self.plan.find_attempt(since))?;
+        let mut attempt = starts.find_map(|since| self.plan.find_attempt(since))?;
         let metadata = self.view.worker.control.get_metadata();
+        if self.is_rotating
+            && let Some((Some(end), _)) = metadata.catalog.find_definition_at(self.view.item.id, attempt.since)
+        {
+            attempt.last = attempt.last.min(end);
+        }
         let definition = metadata.catalog.find_definition_at(self.view.item.id, attempt.last - 1);
         let defined_at = definition.map(|(_, item)| item.revision.defined_at).filter(|start| *start < attempt.last);
         let since = attempt.since.max(defined_at.unwrap_or(0));
         let margin_ms = RETRY_MARGIN_MS * self.retries.compacted_count.saturating_sub(MAX_EXACT_RETRY_COUNT);
-        let needs_snapshot = attempt.needs_snapshot || self.stores_all_snapshots;
-        Some(Attempt { since: (since + margin_ms).min(attempt.last - 1), needs_snapshot, ..attempt })
+        let needs_snapshot = attempt.needs_snapshot || self.stores_all_snapshots || self.is_rotating;
+        Some((attempt.since, Attempt { since: (since + margin_ms).min(attempt.last - 1), needs_snapshot, ..attempt }))
     }
 
     /// Handles the end of `attempt` after the time `cursor`. Returns where the next one should start.
@@ -190,7 +223,27 @@ impl<'a> Restoration<'a> {
     ) -> anyhow::Result<Option<Timestamp>> {
         match interruption {
             Interruption::Preempted(since) => return Ok(Some(since)),
-            Interruption::Stalled => drop(self.retries.stall_timeout.record_failure()),
+            Interruption::Stalled { preferred_since } => {
+                if !self.stalled_times.insert(cursor) && preferred_since.is_none() {
+                    self.retries.stall_timeout.record_failure();
+                }
+                if self.stalled_times.len() > MAX_STALLED_TIME_COUNT {
+                    self.stalled_times.pop_last();
+                }
+                return Ok(preferred_since);
+            }
+            Interruption::Blocking => {
+                self.plan.require_snapshots(self.plan.get_pending_end());
+                // The snapshot of such a time is worth a slot now.
+                self.stalled_times.clear();
+                self.is_rotating = true;
+            }
+            Interruption::Rotated { since, starts_round } => {
+                if starts_round {
+                    self.retries.rotation_timeout.record_failure();
+                }
+                return Ok(Some(since));
+            }
             Interruption::Input(StreamError::Compacted { collection, timestamp, since })
                 if timestamp.max(cursor) < since.min(attempt.last) =>
             {

@@ -1,10 +1,17 @@
 //! One attempt to replay an interval of a view's history into the worker's files.
 //!
 //! An attempt has a slot, because its dataflow is as large as the view. Its inputs may need a replay themselves, and
-//! thus a slot. So it asks for one only once they have answered, and ends if they stop answering.
+//! thus a slot. So it asks for one only once they have answered, and ends if they stop answering. An input can have a
+//! snapshot without the changes that follow, as at the end of one of its generations. So after a stall, an attempt
+//! also waits for the time after its snapshot before it asks.
 //!
 //! Views that have reversed their dependency need each other's replays, but always of a later time. So an attempt that
 //! waits for an input yields to every later reader, however near.
+//!
+//! A live dataflow that was rebuilt at a past time needs the earlier times first. It can close a cycle, because an
+//! earlier time is read by undoing the later changes. So if an attempt keeps an earlier reader waiting, the restoration
+//! starts a *rotation*: the readers take turns, and each attempt stores its snapshot. A time then needs only the inputs
+//! at that time, which have no cycle.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -27,13 +34,38 @@ const MIN_ATTEMPT_DURATION: Duration = Duration::from_secs(1);
 /// A reader that is less than this ahead of an attempt that has its inputs waits for it.
 const MIN_PREEMPTION_DISTANCE_MS: u64 = 1000;
 
+/// An attempt whose inputs have not answered for this long may be what they wait for.
+const BLOCKING_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How an attempt waits for its inputs.
+#[derive(Clone, Copy)]
+pub(crate) struct InputWaits {
+    /// How long it keeps its slot while they are silent.
+    pub stall_timeout: Duration,
+    /// Whether an earlier attempt has stalled at the time of the snapshot.
+    pub has_stalled_at_start: bool,
+    /// During a rotation, how long it waits for their first answer while another reader waits.
+    pub rotation_timeout: Option<Duration>,
+    /// The time whose turn it is in a rotation. The attempt may start later.
+    pub rotation_since: Timestamp,
+}
+
 /// Why an attempt has ended before its last time.
 #[derive(Debug)]
 pub(crate) enum Interruption {
     /// The changes after this later time are more urgent.
     Preempted(Timestamp),
-    /// The inputs have stopped answering.
-    Stalled,
+    /// The inputs have not answered, and a reader of an earlier time waits for this attempt.
+    Blocking,
+    /// The inputs have not answered, so the reader at `since` is next.
+    Rotated {
+        since: Timestamp,
+        starts_round: bool,
+    },
+    /// The inputs have stopped answering. A reader may wait for the changes after `preferred_since`, a later time.
+    Stalled {
+        preferred_since: Option<Timestamp>,
+    },
     Input(StreamError),
     /// The view cannot be planned, or its snapshot exceeds a limit. An attempt reports the latter as `IntervalFailed`.
     SnapshotFailed(SqlError),
@@ -59,6 +91,21 @@ pub(crate) async fn store_snapshot(
     store.advance_upper(timestamp + 1);
     let spill = view.worker.host.spill_snapshot(view.get_partition_id(), &store, timestamp);
     spill.await.map_err(Interruption::WriteFailed)
+}
+
+/// Waits for `future`, and calls `find_interruption` after each [`MIN_ATTEMPT_DURATION`].
+async fn wait_unless_interrupted<T>(
+    future: impl Future<Output = T>,
+    find_interruption: impl Fn() -> Option<Interruption>,
+) -> Result<T, Interruption> {
+    let mut future = std::pin::pin!(future);
+    loop {
+        if let Ok(output) = tokio::time::timeout(MIN_ATTEMPT_DURATION, &mut future).await {
+            return Ok(output);
+        } else if let Some(interruption) = find_interruption() {
+            return Err(interruption);
+        }
+    }
 }
 
 /// The state of one attempt.
@@ -89,21 +136,44 @@ impl<'a> Replay<'a> {
         Self { view, partition, as_of, plan, attempt, cursor, batches, byte_count: 0, flushed_through }
     }
 
-    /// Stores what it computes, and records that in the plan. Returns the last computed time and the outcome. Inputs
-    /// that are silent for `stall_timeout` have stalled.
-    pub async fn run_attempt(mut self, stall_timeout: Duration) -> (Timestamp, Result<(), Interruption>) {
-        let result = self.compute_changes(stall_timeout).await;
+    /// Stores what it computes, and records that in the plan. Returns the last computed time and the outcome.
+    pub async fn run_attempt(mut self, waits: InputWaits) -> (Timestamp, Result<(), Interruption>) {
+        let result = self.compute_changes(waits).await;
         let flush_result = self.flush_changes().await;
         (self.cursor, flush_result.and(result))
     }
 
-    async fn compute_changes(&mut self, stall_timeout: Duration) -> Result<(), Interruption> {
-        let view = self.view;
-        let mut pipeline = Pipeline::open_replay(view, self.attempt.since).map_err(Interruption::SnapshotFailed)?;
-        let mut advance =
-            self.wait_unless_preempted(pipeline.receive_advance(), 0).await?.map_err(Interruption::Input)?;
-        let _slot =
-            self.wait_unless_preempted(view.worker.restoration_slots.acquire(), MIN_PREEMPTION_DISTANCE_MS).await?;
+    /// Opens the view at `timestamp`, and waits without a slot for the first answer of its inputs.
+    async fn open_pipeline(
+        &self,
+        timestamp: Timestamp,
+        waits: InputWaits,
+    ) -> Result<(Pipeline, StreamAdvance), Interruption> {
+        let mut pipeline = Pipeline::open_replay(self.view, timestamp).map_err(Interruption::SnapshotFailed)?;
+        let started_at = Instant::now();
+        let find_interruption = || match waits.rotation_timeout {
+            Some(timeout) => self.find_next_rotation(waits.rotation_since).filter(|_| started_at.elapsed() >= timeout),
+            None => self.find_later_reader(0).map(Interruption::Preempted).or_else(|| {
+                let is_blocking = started_at.elapsed() >= BLOCKING_TIMEOUT && self.has_earlier_reader(timestamp);
+                is_blocking.then_some(Interruption::Blocking)
+            }),
+        };
+        let advance = wait_unless_interrupted(pipeline.receive_advance(), find_interruption).await?;
+        Ok((pipeline, advance.map_err(Interruption::Input)?))
+    }
+
+    async fn compute_changes(&mut self, waits: InputWaits) -> Result<(), Interruption> {
+        let (view, stall_timeout) = (self.view, waits.stall_timeout);
+        if waits.has_stalled_at_start {
+            match self.open_pipeline(self.attempt.since + 1, waits).await {
+                // The attempt itself attributes an error to its time.
+                Ok(_) | Err(Interruption::Input(_) | Interruption::SnapshotFailed(_)) => {}
+                Err(interruption) => return Err(interruption),
+            }
+        }
+        let (mut pipeline, mut advance) = self.open_pipeline(self.attempt.since, waits).await?;
+        let find_preemption = || self.find_later_reader(MIN_PREEMPTION_DISTANCE_MS).map(Interruption::Preempted);
+        let _slot = wait_unless_interrupted(view.worker.restoration_slots.acquire(), find_preemption).await?;
         let started_at = Instant::now();
         match self.load_snapshot(&mut pipeline, &mut advance).await {
             Err(Interruption::SnapshotFailed(error)) => {
@@ -120,7 +190,7 @@ impl<'a> Replay<'a> {
                 return Ok(());
             }
             let result = tokio::time::timeout(stall_timeout.max(min_duration), pipeline.receive_advance()).await;
-            let stall = |_| self.find_later_reader(0).map_or(Interruption::Stalled, Interruption::Preempted);
+            let stall = |_| Interruption::Stalled { preferred_since: self.find_later_reader(0) };
             advance = result.map_err(stall)?.map_err(Interruption::Input)?;
         }
     }
@@ -195,20 +265,24 @@ impl<'a> Replay<'a> {
         Some(latest.since).filter(|since| *since > self.cursor + distance_ms)
     }
 
-    /// Waits for `future`, unless a reader waits that is more than `distance_ms` ahead.
-    async fn wait_unless_preempted<T>(
-        &self,
-        future: impl Future<Output = T>,
-        distance_ms: u64,
-    ) -> Result<T, Interruption> {
-        let mut future = std::pin::pin!(future);
-        loop {
-            if let Ok(output) = tokio::time::timeout(MIN_ATTEMPT_DURATION, &mut future).await {
-                return Ok(output);
-            } else if let Some(since) = self.find_later_reader(distance_ms) {
-                return Err(Interruption::Preempted(since));
-            }
-        }
+    /// Lists the required times for which readers have waited, ascending.
+    fn list_requested_times(&self) -> impl DoubleEndedIterator<Item = Timestamp> {
+        let required_since = self.view.get_required_since();
+        let times = self.partition.upgrade().map(|partition| partition.list_requested_times()).unwrap_or_default();
+        times.into_iter().filter(move |timestamp| *timestamp >= required_since)
+    }
+
+    /// Returns whether a reader before `timestamp` waits for the changes of this attempt.
+    fn has_earlier_reader(&self, timestamp: Timestamp) -> bool {
+        self.list_requested_times().any(|requested| requested < timestamp && self.plan.needs_later_changes(requested))
+    }
+
+    /// Returns the move to the next earlier reader, or from the earliest to the latest, if another one waits.
+    fn find_next_rotation(&self, current_since: Timestamp) -> Option<Interruption> {
+        let attempts = self.list_requested_times().filter_map(|timestamp| self.plan.find_attempt(timestamp));
+        let starts = Vec::from_iter(attempts.map(|attempt| attempt.since).filter(|since| *since != current_since));
+        let since = starts.iter().rfind(|since| **since < current_since).or(starts.last())?;
+        Some(Interruption::Rotated { since: *since, starts_round: *since > current_since })
     }
 
     /// Returns a later start if the holds have overtaken the cursor. From their since it would only be overtaken again.

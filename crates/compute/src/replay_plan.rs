@@ -49,6 +49,11 @@ impl ReplayPlan {
         Some(Attempt { since: from.max(since), last, needs_snapshot })
     }
 
+    /// Returns the end of the last pending segment, or 0.
+    pub fn get_pending_end(&self) -> Timestamp {
+        self.0.iter().rfind(|segment| segment.state == SegmentState::Pending).map_or(0, |segment| segment.last)
+    }
+
     /// Records that `attempt` has stored its changes after `since` through `last`.
     pub fn record_changes(&mut self, attempt: Attempt, since: Timestamp, last: Timestamp) {
         self.set_state(since, last, SegmentState::Restored { has_snapshot: attempt.needs_snapshot });
@@ -57,7 +62,18 @@ impl ReplayPlan {
     /// Records that the changes after `since` through `last` cannot be computed.
     pub fn record_loss(&mut self, since: Timestamp, last: Timestamp) {
         self.set_state(since, last, SegmentState::Lost);
-        for segment in self.0.iter_mut().filter(|segment| segment.last <= since) {
+        self.require_snapshots(since);
+    }
+
+    /// Returns whether the changes after `timestamp` are pending, or were stored without a snapshot.
+    pub fn needs_later_changes(&self, timestamp: Timestamp) -> bool {
+        let state = self.0.iter().find(|segment| segment.last > timestamp).map(|segment| segment.state);
+        matches!(state, Some(SegmentState::Pending | SegmentState::Restored { has_snapshot: false }))
+    }
+
+    /// Makes the segments through `last` pending again if they are readable only by undoing later changes.
+    pub fn require_snapshots(&mut self, last: Timestamp) {
+        for segment in self.0.iter_mut().filter(|segment| segment.last <= last) {
             if segment.state == (SegmentState::Restored { has_snapshot: false }) {
                 segment.state = SegmentState::Pending;
             }
@@ -137,5 +153,17 @@ mod tests {
         let mut plan = ReplayPlan::new(AS_OF);
         assert_eq!(run_attempts(&mut plan, 90_000, &[]), 1);
         assert_eq!(plan.find_attempt(1_000), Some(Attempt { since: 1_000, last: 90_000, needs_snapshot: false }));
+    }
+
+    #[test]
+    fn changes_without_a_snapshot_are_repeated_only_before_pending_ones() {
+        let mut plan = ReplayPlan::new(AS_OF);
+        for (since, last, needs_snapshot) in [(0, 10, true), (10, 20, false), (30, AS_OF, false)] {
+            plan.record_changes(Attempt { since, last, needs_snapshot }, since, last);
+        }
+        assert_eq!([9, 10, 20].map(|timestamp| plan.needs_later_changes(timestamp)), [false, true, true]);
+        plan.require_snapshots(plan.get_pending_end());
+        assert_eq!(list_restored(&plan), [(0, 10, true), (30, AS_OF, false)]);
+        assert_eq!(plan.find_attempt(0), Some(Attempt { since: 10, last: 30, needs_snapshot: false }));
     }
 }

@@ -114,6 +114,51 @@ async fn many_views_that_have_moved_to_an_intermediate_view_are_replayed_without
 }
 
 #[tokio::test]
+async fn replays_through_the_former_generations_of_their_inputs_do_not_stall() {
+    // Each entry is a view, followed by its inputs.
+    const DEFINITIONS: &str = "v0 b, v1 v0, v4 v0 b, v6 v4, v7 v4, v8 v6, v9 b, v11 v6, v12 v11, v14 v12";
+    const REPLACEMENTS: &str = "v12 v9, v8 a, v6 v14, v0 v11, v0 v9, v6 v7, v4 v12 v8, v11 v14, v6 v12, v7 v14, \
+        v11 a, v8 v1, v4 a v0, v8 b";
+    const SUBSCRIBED_VIEWS: [&str; 5] = ["v0", "v1", "v4", "v8", "v11"];
+    let topology =
+        ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
+    let settings =
+        ["--restart-delay=100ms", "--set=compute.rebuild-lookback=100ms", "--set=coordinator.default-history=60s"];
+    let cluster = TestCluster::start(&[&topology[..], &settings].concat());
+    let client = connect_client(&cluster).await;
+    let define_view = async |definition: &str, addend: usize| {
+        let (name, inputs) = definition.split_once(' ').unwrap();
+        let kind = if ["v7", "v12", "v14"].contains(&name) { "VIEW" } else { "MATERIALIZED VIEW" };
+        let options = if name == "v1" { "WITH (RETAIN HISTORY FOR '1h')" } else { "" };
+        let inputs = inputs.replace(' ', " UNION ALL TABLE ");
+        let query = format!("SELECT (sum(weight) + {addend})::bigint AS weight FROM (TABLE {inputs}) inputs");
+        query_rows(&client, &format!("CREATE OR REPLACE {kind} {name} {options} AS {query}")).await;
+    };
+    query_rows(&client, "CREATE TABLE a AS SELECT 0::bigint AS weight; CREATE TABLE b AS TABLE a").await;
+    for definition in DEFINITIONS.split(", ") {
+        define_view(definition, 0).await;
+    }
+    query_rows(&client, "TABLE v14 UNION TABLE v8 UNION TABLE v9 UNION TABLE v1").await;
+    let mut positions = Vec::new();
+    for name in SUBSCRIBED_VIEWS {
+        positions.push(subscribe_briefly(&client, name).await);
+    }
+    for (index, definition) in REPLACEMENTS.split(", ").enumerate() {
+        define_view(definition, index + 1).await;
+        query_rows(&client, &format!("UPDATE {} SET weight = weight + 1", ["a", "b"][index % 2])).await;
+    }
+    let fetch_all_changes = async || {
+        let views = SUBSCRIBED_VIEWS.iter().zip(&positions);
+        futures::future::join_all(views.map(|(name, position)| fetch_changes(&client, name, *position))).await
+    };
+    let expected = fetch_all_changes().await;
+    assert!(expected.iter().all(|changes| !changes.is_empty()), "{expected:?}");
+    cluster.get_node("compute-0").send_signal(libc::SIGKILL);
+    query_rows(&client, "SET statement_timeout = '45s'").await;
+    assert_eq!(fetch_all_changes().await, expected);
+}
+
+#[tokio::test]
 async fn a_position_outlives_the_default_history_of_an_input_between_two_quick_replacements() {
     let (_cluster, client) = start_cluster(1, &[]).await;
     query_rows(&client, "CREATE TABLE scans AS SELECT 1 AS id; CREATE TABLE clock (id int)").await;
