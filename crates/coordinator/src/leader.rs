@@ -75,6 +75,8 @@ pub(crate) struct Leader {
     summary: Arc<FrontierSummary>,
     /// The metadata version of the last change to a placement.
     placement_version: u64,
+    /// See [`ClusterDescription::are_operations_known`].
+    are_operations_known: bool,
     /// The time during which this leader made cuts. Timeouts and leases are measured in it.
     active_ms: u64,
     last_cut_ms: u64,
@@ -117,6 +119,7 @@ impl Leader {
             published: PublishedTimestamp::default(),
             summary: Arc::default(),
             placement_version: state.metadata.version,
+            are_operations_known: false,
             active_ms: 0,
             last_cut_ms: now_ms,
             next_maintenance_ms: 0,
@@ -409,6 +412,7 @@ impl Leader {
             published,
             now_ms: self.active_ms,
         };
+        self.are_operations_known = self.are_operations_known || health.has_all_reports();
         if self.reconciler.review_placement(&review, draft) {
             self.placement_version = draft.get_metadata().version;
         }
@@ -519,6 +523,7 @@ impl Leader {
             nodes: nodes.collect(),
             holds,
             operations,
+            are_operations_known: self.are_operations_known,
             awaited_witnesses: self.list_awaited_witnesses(),
             throttles: self.backpressure.describe_throttles(self.active_ms),
         }
@@ -556,6 +561,16 @@ struct ReportedHealth<'a> {
     published: Timestamp,
     placement_version: u64,
     active_ms: u64,
+}
+
+impl ReportedHealth<'_> {
+    /// Returns whether every worker that is up has reported on the latest placements.
+    fn has_all_reports(&self) -> bool {
+        let workers = self.metadata.nodes.values().filter(|node| matches!(node.role, Role::Ingest | Role::Compute));
+        workers.filter(|node| node.status == tidemark_catalog::metadata::NodeStatus::Up).all(|node| {
+            self.frontiers.get_report(node.id).is_some_and(|report| report.metadata_version >= self.placement_version)
+        })
+    }
 }
 
 impl WorkerHealth for ReportedHealth<'_> {

@@ -7,13 +7,14 @@
 
 use std::borrow::Cow;
 use std::collections::HashMap;
+use std::time::Duration;
 
 use tidemark_catalog::metadata::Metadata;
 use tidemark_catalog::{Catalog, DATABASE_NAME, DEFAULT_SCHEMA, Item, RoleIdentity};
 use tidemark_client::ControlClient;
 use tidemark_protocol::control::ClusterDescription;
 use tidemark_protocol::history::ArchiveStatus;
-use tidemark_protocol::operation::Subject;
+use tidemark_protocol::operation::{OperationDescription, Subject};
 use tidemark_protocol::replica::PartitionStatus;
 use tidemark_protocol::sessions::{SessionDescription, SessionState};
 use tidemark_repr::{CollectionId, Column, Datum, NodeId, PartitionId, Row, SqlError, SqlResult, SqlState, Timestamp};
@@ -23,6 +24,10 @@ use tidemark_timeline::InputFrontier;
 use crate::server::Frontend;
 use crate::settings::Definition;
 use crate::source_relations::{build_connection_rows, build_secret_rows, build_source_rows};
+
+/// A new leader has heard from each worker, or counts it as down, well within this time.
+const OPERATIONS_TIMEOUT: Duration = Duration::from_secs(30);
+const OPERATIONS_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns the name of a collection, qualified unless it is in the default schema.
 pub fn format_collection_name(catalog: &Catalog, id: CollectionId) -> String {
@@ -160,6 +165,19 @@ impl RelationBuilder<'_> {
 
     async fn describe_cluster(&self) -> SqlResult<ClusterDescription> {
         self.frontend.node.control.describe_cluster().await.map_err(report_silent_leader)
+    }
+
+    /// Waits until a new leader knows the operations, because their absence tells an operator to proceed.
+    async fn fetch_operations(&self) -> SqlResult<Vec<OperationDescription>> {
+        let deadline = tokio::time::Instant::now() + OPERATIONS_TIMEOUT;
+        while tokio::time::Instant::now() < deadline {
+            let description = self.describe_cluster().await?;
+            if description.are_operations_known {
+                return Ok(description.operations);
+            }
+            tokio::time::sleep(OPERATIONS_RETRY_INTERVAL).await;
+        }
+        Err(report_silent_leader(format!("it lacks the report of a worker after {OPERATIONS_TIMEOUT:?}")))
     }
 
     /// Returns the replicas of every worker that answers.
@@ -346,7 +364,7 @@ impl RelationBuilder<'_> {
         }
         let metadata = self.metadata;
         let find_name = |node: &NodeId| Some(metadata.get_node(*node)?.name.as_str());
-        for operation in self.describe_cluster().await?.operations {
+        for operation in self.fetch_operations().await? {
             let (name, log) = match operation.subject {
                 Subject::Log(log) => (None, Some(log.0.into())),
                 Subject::View(view, _) => (metadata.catalog.get_item(view).map(|item| &item.name), None),

@@ -362,6 +362,8 @@ pub struct ClusterDescription {
     pub holds: Vec<HoldDescription>,
     /// The running operations, and then the waiting ones.
     pub operations: Vec<OperationDescription>,
+    /// False until this leader has derived `operations` from a report of every worker that is up.
+    pub are_operations_known: bool,
     /// While publications have stalled for lack of a majority of the witnesses, those that have not stored the next cut.
     pub awaited_witnesses: Vec<String>,
     /// The tables whose writers are limited.

@@ -345,6 +345,7 @@ fn control_messages_keep_their_bytes() {
                 transfer_bytes: 4,
                 memory_bytes: 5,
             }],
+            are_operations_known: true,
             awaited_witnesses: vec!["w".into()],
         })),
     ];

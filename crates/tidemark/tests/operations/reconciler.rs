@@ -1,7 +1,7 @@
 //! A replica that fits on no worker is not placed, and operators learn of it.
 
 use crate::common::http::HttpClient;
-use crate::common::{TestCluster, query_rows, wait_until_rows};
+use crate::common::{TestCluster, query_rows, wait_until, wait_until_rows};
 use crate::operations::{SMALL_CLUSTER, expect_success};
 
 #[tokio::test]
@@ -37,4 +37,28 @@ async fn a_replica_without_memory_is_reported_until_it_fits() {
     wait_until_rows(&client, &format!("{replicas} AND is_hydrated"), &["8"]).await;
     http.wait_for_response("/metrics", 200, "\ntidemark_unplaceable_replicas 0\n").await;
     wait_until_rows(&client, documented_check, &["0"]).await;
+}
+
+#[tokio::test]
+async fn a_new_leader_lists_operations_only_once_the_workers_have_reported() {
+    let flags = ["--workers-per-cluster=1", "--restart-delay=100ms", "--set=coordinator.node-timeout=120s"];
+    let cluster = TestCluster::start(&[&SMALL_CLUSTER[..4], &flags].concat());
+    let client = cluster.connect(0).await;
+    let query = "SELECT sum(a * b) FROM sizes, generate_series(1, size) a, generate_series(a, size) b";
+    query_rows(&client, "CREATE TABLE sizes AS SELECT 1000000::bigint AS size").await;
+    query_rows(&client, &format!("CREATE MATERIALIZED VIEW endless WITH (PARTITIONS = 1) AS {query}")).await;
+    let sql = "SELECT count(*) FROM tidemark.operations WHERE kind IN ('build', 'rebuild', 'replicate')";
+    wait_until_rows(&client, sql, &["1"]).await;
+
+    let (worker, coordinator) = (cluster.get_node("compute-0"), cluster.get_node("coordinator-0"));
+    worker.send_signal(libc::SIGSTOP);
+    coordinator.send_signal(libc::SIGKILL);
+    wait_until(async || (cluster.get_node("coordinator-0").pid != coordinator.pid).then_some(()).ok_or("down".into()))
+        .await;
+    wait_until(async || client.simple_query("TABLE tidemark.throttles").await.map_err(|error| error.to_string())).await;
+    let resume_worker = async {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        worker.send_signal(libc::SIGCONT);
+    };
+    assert_eq!(tokio::join!(query_rows(&client, sql), resume_worker).0, ["1"]);
 }
