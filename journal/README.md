@@ -405,10 +405,12 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1045: two runs of a simulator seed differ (a bug of the simulation)](bugs/C1045-session-times-escape-the-simulator.md)
 - [C1051: `pg_dump` rewrites the time literals of all views for each view that it dumps](bugs/C1051-dump-binds-all-views-for-each-view.md)
 - [C1100: a returning ingest worker panics if its checkpoint has a dropped table](bugs/C1100-dropped-table-crashes-replay.md)
+- [C1101: after a restart that follows several replacements, replays stall for minutes](bugs/C1101-restart-after-replacements-stalls-replays.md)
 - [C1121: with `real_time_recency`, a quoted literal fails after an upstream widening](bugs/C1121-quoted-literal-fails-after-widening.md)
 - [C1122: a longer `char` or a more precise `interval` stops a source if a materialized view selects it](bugs/C1122-view-of-wider-char-stops-source.md)
 - [C1123: a source refuses signature algorithms that libpq accepts](bugs/C1123-signature-algorithms-are-refused.md)
 - [C1125: the drop of a former input view during a `REVOKE` on its table denies history for good](bugs/C1125-dropped-view-makes-revoke-permanent.md)
+- [C1129: after a coordinator failover, the documented check of a replication factor reports that it is done](bugs/C1129-replication-check-after-failover.md)
 - [C1146: Tidemark accepts forms whose dump PostgreSQL 15 refuses](bugs/C1146-dump-has-forms-that-postgresql-refuses.md)
 - [C1161: `--check-stored-views` stops the coordinators after a repeated definition with another time zone](bugs/C1161-check-of-stored-views-has-false-alarm.md)
 - [C1170: the first snapshot of a source scans each of its empty tables](bugs/C1170-first-snapshot-scans-empty-tables.md)
