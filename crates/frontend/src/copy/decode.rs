@@ -271,6 +271,7 @@ impl<'a> Decoder<'a> {
             self.line_number = self.preceding_line_count + reader.get_line_number();
             // A blank line cannot be a record of several fields.
             let is_skipped = leading_count + self.input.columns.len() > 1 && reader.is_at_blank_line();
+            let has_no_fields = self.input.columns.is_empty() && reader.is_at_empty_line();
             let has_record = reader.read_record(&mut fields).inspect_err(|_| {
                 let index = fields.len().checked_sub(leading_count);
                 self.column = index.and_then(|index| self.input.columns.get(index).copied());
@@ -287,6 +288,9 @@ impl<'a> Decoder<'a> {
             if is_header {
                 self.check_header(&fields).map_err(|error| self.add_delimiter_hint(error, &fields))?;
                 continue;
+            }
+            if has_no_fields && leading_count == 0 {
+                fields.clear();
             }
             let has_only_key = fields.len() == leading_count + key_indexes.len();
             let values = fields.iter().enumerate().map(|(index, field)| {
@@ -434,7 +438,10 @@ impl<'a> Decoder<'a> {
     fn add_delimiter_hint(&self, error: SqlError, fields: &[Field<'_>]) -> SqlError {
         let is_unsplit = fields.len() < self.input.columns.len();
         let separators = [(';', "';'"), ('\t', "E'\\t'"), ('|', "'|'"), (',', "','")];
-        match separators.iter().find(|(separator, _)| fields[0].text.contains(*separator)) {
+        match separators
+            .iter()
+            .find(|(separator, _)| fields.first().is_some_and(|field| field.text.contains(*separator)))
+        {
             Some((_, literal)) if is_unsplit => {
                 error.with_hint(format!("The file may need WITH (DELIMITER {literal})."))
             }

@@ -60,6 +60,11 @@ impl<'a> RecordReader<'a> {
         matches!(self.input[self.position..].bytes().find(|byte| !is_space(byte)), None | Some(b'\n' | b'\r'))
     }
 
+    /// Returns whether the next line has no characters.
+    pub fn is_at_empty_line(&self) -> bool {
+        matches!(self.get_byte(0), Some(b'\n' | b'\r'))
+    }
+
     /// Replaces `fields` with the next record. Returns `false` at the end of the data.
     /// After an error, `fields` holds the fields before the faulty one.
     pub fn read_record(&mut self, fields: &mut Vec<Field<'a>>) -> SqlResult<bool> {

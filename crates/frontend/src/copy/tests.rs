@@ -228,3 +228,17 @@ fn an_absent_or_truncated_header_is_refused() {
         assert_eq!(decode_bytes(&options, false, text.as_bytes()), Ok(Vec::new()), "{text:?}");
     }
 }
+
+#[test]
+fn an_empty_line_is_a_row_of_a_table_without_columns() {
+    for format in [CopyFormat::Text, CopyFormat::Csv] {
+        let options = CopyOptions::new(format);
+        let input = build_input(&[], &options, false);
+        let rows = decode_rows(&input, b"\n\n\\.\n").unwrap();
+        assert_eq!(rows.iter().map(|(_, diff)| diff).sum::<i64>(), 2);
+        assert_same_in_blocks(&input, b"\n\n", 1);
+        for line in ["1\n", " \n", "\"\"\n", "\\N\n"] {
+            assert_eq!(decode_rows(&input, line.as_bytes()).unwrap_err().state, SqlState::BAD_COPY_FILE_FORMAT);
+        }
+    }
+}
