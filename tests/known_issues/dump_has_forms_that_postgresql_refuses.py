@@ -1,6 +1,6 @@
-"""C1146: Tidemark accepts a subquery without an alias and a column `xmin`, and PostgreSQL 15 refuses their dump.
+"""C1146: Tidemark accepts a column `xmin`, and PostgreSQL 15 refuses its dump.
 
-With `--control`, the subquery has an alias and the column another name.
+With `--control`, the column has another name.
 """
 
 import subprocess
@@ -26,15 +26,14 @@ def get_sql_address(cluster):
 
 source = start_small_cluster()
 session = source.open_connection()
-column, alias = ("x_min", "s") if IS_CONTROL else ("xmin", "")
+column = "x_min" if IS_CONTROL else "xmin"
 session.run_query(f"CREATE TABLE areas (id int PRIMARY KEY, {column} int); INSERT INTO areas VALUES (1, 2)")
 session.run_query("CREATE TABLE loads (id int PRIMARY KEY); INSERT INTO loads VALUES (1), (2)")
-session.run_query(f"CREATE VIEW load_count AS SELECT count(*) FROM (SELECT id FROM loads) {alias}")
 target_address = (Upstream().host, PORT)
 copy_with_dump(get_sql_address(source), target_address)
 target_session = Connection(target_address)
 violations = []
-for query in ["SELECT id FROM areas", "SELECT count(*) FROM loads", "TABLE load_count"]:
+for query in ["SELECT id FROM areas", "SELECT count(*) FROM loads"]:
     expected, actual = session.run_query(query), target_session.try_query(query)
     if actual != expected:
         violations.append(f"{query}: expected {expected}, but the loaded dump gives {actual}")

@@ -152,6 +152,8 @@ async fn a_dump_keeps_the_instants_of_literals_in_another_time_zone() {
         CREATE VIEW by_union AS SELECT count(*) FROM (SELECT at FROM scans INTERSECT SELECT '2020-01-01 08:00') AS times;
         CREATE VIEW by_greatest AS SELECT id FROM scans WHERE id = 1
             AND at >= greatest(timestamptz '2020-01-01 06:00', timestamptz '2020-01-01');
+        CREATE VIEW by_constants AS SELECT 1 AS id
+            WHERE timestamptz '2020-01-01' = '2019-12-31 15:00Z' AND timestamptz '2020-01-02' = '2020-01-01 15:00Z';
         CREATE VIEW by_cast AS SELECT id FROM scans WHERE at::date = '2020-01-01 08:00'::timestamptz::date;
         CREATE MATERIALIZED VIEW listed AS SELECT id FROM scans WHERE at = ANY ('{2020-01-01 08:00}')";
     query_rows(&client, schema).await;
@@ -161,7 +163,9 @@ async fn a_dump_keeps_the_instants_of_literals_in_another_time_zone() {
         run_program("psql", &[&url, "-Xqb", "-v", "ON_ERROR_STOP=1", "-f", &path]).unwrap();
         let (loaded, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
         tokio::spawn(connection);
-        for view in ["by_day", "by_note", "by_notes", "by_list", "by_union", "by_greatest", "by_cast", "listed"] {
+        for view in
+            ["by_day", "by_note", "by_notes", "by_list", "by_union", "by_greatest", "by_constants", "by_cast", "listed"]
+        {
             assert_eq!(
                 query_rows(&loaded, &format!("SET TIME ZONE 'UTC'; TABLE {view}")).await,
                 ["1"],
@@ -170,5 +174,46 @@ async fn a_dump_keeps_the_instants_of_literals_in_another_time_zone() {
         }
         let insert = "INSERT INTO scans VALUES (3) RETURNING at";
         assert_eq!(query_rows(&loaded, insert).await, ["2019-12-31 16:00:00+00"], "{url}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs tests/clients/run"]
+async fn a_dump_has_the_grammar_of_postgresql_and_the_types_of_the_original() {
+    let (source, target) = (TestCluster::start_small(), TestCluster::start_small());
+    let postgres = tidemark_conformance::ScratchPostgres::start().unwrap();
+    let client = source.connect(0).await;
+    for statement in [
+        "CREATE TABLE docks (id int, at timestamp DEFAULT timestamptz '2020-01-01 00:00Z' AT TIME ZONE 'utc',
+            a bool DEFAULT 1 BETWEEN 0 AND 2, b bool DEFAULT 1 IN (1, 2), c bool DEFAULT 'a' NOT LIKE 'b',
+            d bool DEFAULT 1 = ANY ('{1}'), e bool DEFAULT NOT true, f int DEFAULT ARRAY[1, 2][2],
+            CHECK (string_to_array(id::text, ',')[1] <> ''))",
+        "CREATE TABLE markers (id int); CREATE TABLE loads (dock int, weight int)",
+        "INSERT INTO docks VALUES (1); INSERT INTO markers VALUES (1), (2); INSERT INTO loads VALUES (1, 2), (1, 3), (2, 9)",
+        "CREATE VIEW aliases AS SELECT dock year, subquery_1.*, (weight)day, column1 of, ARRAY[dock, weight][2] over_all
+            FROM (TABLE loads), (VALUES (1))CROSS JOIN (SELECT 2 AS two) subquery_1",
+        "CREATE MATERIALIZED VIEW totals AS SELECT dock, sum(weight) w, count(*) n FROM loads GROUP BY dock",
+        "CREATE VIEW averages AS SELECT w / n FROM totals",
+        "ALTER TABLE loads ALTER weight TYPE bigint",
+        "ALTER TABLE markers DROP id",
+    ] {
+        query_rows(&client, statement).await;
+    }
+    let path = source.get_directory().join("dump.sql").display().to_string();
+    for options in [&[][..], &["--quote-all-identifiers"]] {
+        run_program("pg_dump", &[&[&source.get_url(0), "-f", &path], options].concat()).unwrap();
+        for url in [postgres.get_url(), target.get_url(0)] {
+            run_program("psql", &[&url, "-Xqb", "-v", "ON_ERROR_STOP=1", "-f", &path]).unwrap();
+            let (loaded, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
+            tokio::spawn(connection);
+            assert_eq!(query_rows(&loaded, "SELECT count(*) FROM markers").await, ["2"], "{url}");
+            for relation in ["docks", "aliases", "totals", "averages"] {
+                let expected = describe_relation(&client, relation).await;
+                assert_eq!(describe_relation(&loaded, relation).await, expected, "{url}: {relation}");
+            }
+            let defaults = query_rows(&loaded, "INSERT INTO docks VALUES (1) RETURNING *").await;
+            assert_eq!(defaults, query_rows(&client, "TABLE docks").await, "{url}");
+            query_rows(&loaded, "DROP TABLE docks, markers, loads CASCADE").await;
+        }
     }
 }

@@ -111,6 +111,7 @@ pub const DEFINITIONS: &[Definition] = {
         Definition::new(ISOLATION_SETTING, STRICT_SERIALIZABLE, Typed(apply_isolation), "One of 'strict serializable', 'serializable' and 'bounded staleness DURATION'.").mark_reported(),
         Definition::new("transaction_read_only", "off", ReadOnly, "Whether the current transaction is read-only: either on or off."),
         Definition::new("transaction_timeout", "0", Fixed(&["0"]), "Only 0 is supported."),
+        Definition::new("quote_all_identifiers", "off", Free, "Accepted for pg_dump. It has no effect."),
         Definition::new("synchronize_seqscans", "on", Free, "Accepted for pg_dump. It has no effect."),
         Definition::new("xmloption", "content", Free, "Accepted for dump files. There is no xml type."),
     ]

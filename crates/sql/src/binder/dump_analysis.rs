@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tidemark_catalog::{Catalog, ViewEnvironment, format_name};
 use tidemark_expr::quote_identifier;
-use tidemark_repr::CollectionId;
+use tidemark_repr::{CollectionId, SqlResult};
 
 use super::Binder;
 use super::catalog_reader::CatalogReader;
@@ -107,15 +107,25 @@ pub(crate) fn analyze_stored_query(
     environment: &ViewEnvironment,
 ) -> Option<QueryAnalysis> {
     let (query, wildcard_ranges) = parse_query_with_wildcard_ranges(text).ok()?;
-    let context = BindContext { time_zone: environment.time_zone, ..BindContext::default() };
-    let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
-    let analysis = binder.bind_nested(&context, environment, |binder| {
-        binder.stored.is_existing_view = true;
+    let analysis = bind_in_view(catalog, environment, |binder| {
         binder.stored.analysis = Some(QueryAnalysis { wildcard_ranges, ..QueryAnalysis::default() });
         binder.bind_typed_query(&query)?;
         Ok(binder.stored.analysis.take())
     });
     analysis.ok()?
+}
+
+/// Runs `action` in a binder for the text of an existing view with `environment`, as a superuser in the zone of its literals.
+pub(super) fn bind_in_view<T>(
+    catalog: &Catalog,
+    environment: &ViewEnvironment,
+    action: impl FnOnce(&mut Binder<'_>) -> SqlResult<T>,
+) -> SqlResult<T> {
+    let context = BindContext { time_zone: environment.time_zone, ..BindContext::default() };
+    Binder::new(CatalogReader::new(catalog, &context), &context, "").bind_nested(&context, environment, |binder| {
+        binder.stored.is_existing_view = true;
+        action(binder)
+    })
 }
 
 impl Binder<'_> {

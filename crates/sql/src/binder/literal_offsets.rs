@@ -1,21 +1,49 @@
 //! Adds UTC offsets to the `timestamptz` literals of stored texts, so that they mean the same in every zone.
+//!
+//! Only binding decides the type of a string, so the binder records each conversion of one. Plans are not compared, because
+//! folding hides constants.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
-use tidemark_catalog::{Catalog, Item, StoredExpr, ViewEnvironment};
+use tidemark_catalog::{Catalog, StoredExpr, ViewEnvironment};
+use tidemark_expr::{CastContext, ScalarExpr};
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Arena, ScalarType, TimeZone, parse_text, to_text};
+use tidemark_repr::{Arena, ScalarType, SqlResult, TimeZone, parse_text, to_text};
 
 use super::Binder;
 use super::catalog_reader::CatalogReader;
 use super::stored::BindSyntax;
 use crate::BindContext;
 use crate::definition::{has_local_time, list_distant_zones};
-use crate::optimizer::optimize;
 use crate::parser::{list_string_literals, parse_expression, parse_query};
+
+/// A conversion of a string literal to the type that its context gives it.
+#[derive(PartialEq, Eq)]
+pub(super) struct LiteralConversion {
+    pub text: String,
+    pub target: ScalarType,
+}
+
+impl LiteralConversion {
+    fn compute_value(&self, zone: TimeZone) -> Option<ScalarExpr> {
+        let literal = ScalarExpr::new_literal(self.text.as_str());
+        literal.cast(ScalarType::Unknown, self.target, CastContext::Explicit, zone).ok()
+    }
+
+    fn depends_on_zone(&self) -> bool {
+        let [western, eastern] = list_distant_zones().map(|zone| self.compute_value(zone));
+        western != eastern
+    }
+
+    /// Returns the quoted literal with the offset that it has in `zone`.
+    fn format_with_offset(&self, zone: TimeZone) -> Option<String> {
+        let (arena, is_array) = (Arena::new(), self.target.get_element_type().is_some());
+        let scalar_type = if is_array { ScalarType::TimestampTz.to_array().ok()? } else { ScalarType::TimestampTz };
+        Some(format!("'{}'", to_text(parse_text(&self.text, scalar_type, zone, &arena).ok()?, scalar_type, zone)))
+    }
+}
 
 /// Returns the text of the default or check `stored` with an offset in each `timestamptz` literal.
 pub(super) fn add_expression_offsets<'a>(
@@ -29,34 +57,45 @@ pub(super) fn add_expression_offsets<'a>(
     }
     let binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
     let Some(zone) = binder.find_expression_zone(stored, bind_syntax) else { return Cow::Borrowed(&stored.sql) };
-    let rewritten = rewrite_literals(&stored.sql, zone, |sql, literal_zone| {
-        let context = BindContext { literal_time_zone: Some(literal_zone), ..BindContext::default() };
+    let context = BindContext { literal_time_zone: Some(zone), ..context.clone() };
+    let rewritten = rewrite_literals(&stored.sql, zone, |sql| {
         let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
-        bind_syntax(&mut binder, &parse_expression(sql).ok()?).ok()
+        binder.collect_conversions(|binder| bind_syntax(binder, &parse_expression(sql)?))
     });
     rewritten.map_or(Cow::Borrowed(&stored.sql), Cow::Owned)
 }
 
-/// Returns `text`, the query of `view` in `environment`, with an offset in each `timestamptz` literal.
-pub(crate) fn add_query_offsets(
-    catalog: &Catalog,
-    view: &Arc<Item>,
-    text: &str,
-    environment: &ViewEnvironment,
-) -> String {
-    let zone = environment.time_zone;
+/// Returns the query `text` with an offset in each `timestamptz` literal, or `None` if it does not bind in `environment`.
+pub(super) fn add_query_offsets(catalog: &Catalog, text: &str, environment: &ViewEnvironment) -> Option<String> {
     if list_local_times(text).is_empty() {
-        return text.to_owned();
+        return Some(text.to_owned());
     }
-    let bind_text = |sql: &str, time_zone| {
-        let context = BindContext { time_zone: zone, ..BindContext::default() };
-        let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
-        let (query, environment) = (parse_query(sql).ok()?, ViewEnvironment { time_zone, ..environment.clone() });
-        // A branch of a set operation keeps its untyped literal as an unused column.
-        Some(optimize(binder.bind_stored_syntax(view, &query, &context, &environment).ok()?.plan, &Catalog::default()))
-    };
-    super::offset_cache::ensure_text(view, || rewrite_literals(text, zone, bind_text))
-        .unwrap_or_else(|| text.to_owned())
+    rewrite_literals(text, environment.time_zone, |sql| {
+        super::dump_analysis::bind_in_view(catalog, environment, |binder| {
+            binder.collect_conversions(|binder| binder.bind_typed_query(&*parse_query(sql)?))
+        })
+    })
+}
+
+impl Binder<'_> {
+    /// Returns the conversions of string literals that `bind_text` makes, in their order.
+    fn collect_conversions<T>(
+        &mut self,
+        bind_text: impl FnOnce(&mut Self) -> SqlResult<T>,
+    ) -> SqlResult<Vec<LiteralConversion>> {
+        self.stored.literal_conversions = Some(Vec::new());
+        bind_text(self)?;
+        Ok(self.stored.literal_conversions.take().unwrap_or_default())
+    }
+
+    /// During [`Self::collect_conversions`], records that the untyped `value` gets the type `target`.
+    pub(super) fn record_literal_conversion(&mut self, value: &ScalarExpr, target: ScalarType) {
+        if let Some(conversions) = &mut self.stored.literal_conversions
+            && let Some(text) = value.as_literal().and_then(|datum| datum.as_text())
+        {
+            conversions.push(LiteralConversion { text: text.to_owned(), target });
+        }
+    }
 }
 
 /// Returns the range and the value of each string of `sql` that can be a `timestamptz` without an offset.
@@ -66,50 +105,54 @@ fn list_local_times(sql: &str) -> Vec<(Range<usize>, String)> {
     literals
 }
 
-/// Only binding decides the type of a string. It is a `timestamptz` if the offset changes the result of `bind_text` for
-/// literals of another zone, but not for those of `zone`. Returns `None` if `sql` does not bind.
-fn rewrite_literals<T: PartialEq>(
+/// One string can occur with several types. An occurrence gets the offset of `zone` if that changes the text of a conversion
+/// which depends on the zone, and the value of none. Returns `None` if `sql` does not bind.
+fn rewrite_literals(
     sql: &str,
     zone: TimeZone,
-    bind_text: impl Fn(&str, TimeZone) -> Option<T>,
+    bind_text: impl Fn(&str) -> SqlResult<Vec<LiteralConversion>>,
 ) -> Option<String> {
-    let [western_zone, eastern_zone] = list_distant_zones();
-    let bind_in_zones = |sql: &str| {
+    let conversions = bind_text(sql).ok()?;
+    // Returns `None` if the query binds in another way, because two expressions are no longer equal.
+    let check_replacements = |ranges: &[Range<usize>], literal: &str| {
         charge_rows(sql.len());
-        [zone, western_zone, eastern_zone].map(|literal_zone| bind_text(sql, literal_zone))
+        let candidate = bind_text(&replace_ranges(sql, ranges.iter().map(|range| (range, literal)))).ok()?;
+        let changes = Vec::from_iter(conversions.iter().zip(&candidate).filter(|(old, new)| old != new));
+        (candidate.len() == conversions.len()).then(|| {
+            changes.iter().any(|(old, _)| old.depends_on_zone())
+                && changes.iter().all(|(old, new)| old.compute_value(zone) == new.compute_value(zone))
+        })
     };
-    let (mut rewritten, mut current) = (sql.to_owned(), bind_in_zones(sql));
-    current[0].as_ref()?;
-    // Folding can hide the effect of a literal until another one has its offset. Each further pass follows a rewritten literal.
-    let mut needs_pass = true;
-    while std::mem::take(&mut needs_pass) {
-        for (range, text) in list_local_times(&rewritten).into_iter().rev() {
-            if current.iter().all(|result| *result == current[0]) {
-                return Some(rewritten);
-            }
-            for literal in format_with_offsets(&text, zone) {
-                let mut sql = rewritten.clone();
-                sql.replace_range(range.clone(), &literal);
-                let candidate = bind_in_zones(&sql);
-                if candidate[0] == current[0] && candidate != current {
-                    (rewritten, current, needs_pass) = (sql, candidate, true);
-                    break;
+    let mut occurrences = BTreeMap::<_, Vec<_>>::new();
+    list_local_times(sql).into_iter().for_each(|(range, text)| occurrences.entry(text).or_default().push(range));
+    let mut replacements = BTreeMap::new();
+    for (text, ranges) in occurrences {
+        let local_times = conversions.iter().filter(|other| other.text == text && other.depends_on_zone());
+        // A string can be both a `timestamptz` and an array of them.
+        for literal in BTreeSet::from_iter(local_times.filter_map(|other| other.format_with_offset(zone))) {
+            let (mut accepted, mut repeated) = (Vec::new(), Vec::new());
+            for range in &ranges {
+                match check_replacements(std::slice::from_ref(range), &literal) {
+                    Some(is_accepted) => accepted.extend(is_accepted.then(|| range.clone())),
+                    None => repeated.push(range.clone()),
                 }
             }
+            // A subquery that is a group key must have the same syntax in the select list.
+            if repeated.len() > 1 && check_replacements(&repeated, &literal) == Some(true) {
+                accepted.append(&mut repeated);
+            }
+            replacements.extend(accepted.into_iter().map(|range| (range.start, (range, literal.clone()))));
         }
     }
-    Some(rewritten)
+    Some(replace_ranges(sql, replacements.values().map(|(range, literal)| (range, literal.as_str()))))
 }
 
-fn list_instant_types() -> impl Iterator<Item = ScalarType> {
-    std::iter::once(ScalarType::TimestampTz).chain(ScalarType::TimestampTz.to_array())
-}
-
-/// Returns the quoted literals of `text` in `zone` as a `timestamptz` and as an array of them. One text can be both.
-fn format_with_offsets(text: &str, zone: TimeZone) -> Vec<String> {
-    let arena = Arena::new();
-    let format_literal = |scalar_type| {
-        Some(format!("'{}'", to_text(parse_text(text, scalar_type, zone, &arena).ok()?, scalar_type, zone)))
-    };
-    list_instant_types().filter_map(format_literal).collect()
+/// `replacements` are in the order of `sql`.
+fn replace_ranges<'a>(sql: &str, replacements: impl Iterator<Item = (&'a Range<usize>, &'a str)>) -> String {
+    let (mut rewritten, mut start) = (String::new(), 0);
+    for (range, literal) in replacements {
+        rewritten.extend([&sql[start..range.start], literal]);
+        start = range.end;
+    }
+    rewritten + &sql[start..]
 }

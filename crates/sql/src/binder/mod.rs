@@ -15,6 +15,7 @@ mod copy;
 mod ddl;
 mod dependents;
 mod dump_analysis;
+mod dumped_query;
 mod expression;
 mod from;
 mod function;
@@ -29,6 +30,7 @@ mod names;
 mod offset_cache;
 mod order;
 mod parameters;
+mod portable_syntax;
 mod postponement;
 mod primary_key;
 mod privilege_function;
@@ -63,8 +65,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use catalog_reader::CatalogReader;
 pub(crate) use ddl::generate_name;
 pub(crate) use dump_analysis::{QueryAnalysis, analyze_stored_query};
+pub(crate) use dumped_query::{DumpedQuery, prepare_dumped_query};
 pub(crate) use literal_names::{format_check_text, format_default_text};
-pub(crate) use literal_offsets::add_query_offsets;
+pub(crate) use portable_syntax::{format_portable_default, format_portable_expression};
 pub(crate) use qualifiers::find_qualified_input;
 use scope::{Frame, ScopeColumn};
 use size::check_expression_height;
@@ -283,6 +286,7 @@ impl<'a> Binder<'a> {
             if let ScalarExpr::Parameter(index) = value.expression {
                 value.scalar_type = self.infer_parameter_type(index, target)?;
             }
+            self.record_literal_conversion(&value.expression, target);
         }
         if value.scalar_type == ScalarType::Int2Vector && matches!(target, ScalarType::Array(_)) {
             value.expression = self.refuse_lower_bound(value.expression)?;

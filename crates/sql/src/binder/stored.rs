@@ -62,6 +62,8 @@ pub(super) struct StoredState {
     pub marked_relation: Option<ObjectName>,
     /// Present only for [`super::analyze_stored_query`].
     pub analysis: Option<super::dump_analysis::QueryAnalysis>,
+    /// Present only while [offsets](super::literal_offsets) are added to a text.
+    pub literal_conversions: Option<Vec<super::literal_offsets::LiteralConversion>>,
     /// Whether a record can have a field of type `timestamptz`, or of its array.
     pub has_instant_field: bool,
 }

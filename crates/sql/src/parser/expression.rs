@@ -35,7 +35,7 @@ impl<'a> Parser<'a> {
     pub(super) fn parse_operand(&mut self, precedence: Precedence) -> SqlResult<Expr> {
         self.parse_nested(|parser| {
             let (earlier_counts, is_parenthesized) = (parser.collation_counts, parser.peek() == "(");
-            let mut left = parser.parse_prefix()?;
+            let (first_index, mut left) = (parser.index, parser.parse_prefix()?);
             if !is_parenthesized {
                 parser.refuse_locale_dependence(&left, earlier_counts)?;
             }
@@ -45,6 +45,9 @@ impl<'a> Parser<'a> {
                     return Ok(left);
                 }
                 parser.add_level()?;
+                if next == Precedence::Postfix && parser.peek() == "[" {
+                    parser.record_subscripted_operand(first_index, &left);
+                }
                 left = parser.parse_infix(left, next)?;
                 if next != Precedence::Collate {
                     parser.refuse_locale_dependence(&left, earlier_counts)?;

@@ -1,5 +1,7 @@
 //! PostgreSQL's reserved words.
 
+use super::{TokenKind, parse_stored};
+
 macro_rules! define_word_class {
     ($(#[$attribute:meta])* $list:ident, $test:ident: $($word:literal)*) => {
         $(#[$attribute])*
@@ -29,4 +31,26 @@ define_word_class! {
     "authorization" "binary" "collation" "concurrently" "cross" "current_schema" "freeze" "full" "ilike" "inner"
     "is" "isnull" "join" "left" "like" "natural" "notnull" "outer" "overlaps" "right" "similar" "tablesample"
     "verbose"
+}
+
+/// The keywords of the operators that PostgreSQL's `b_expr`, the expression after `DEFAULT`, lacks.
+const OPERATOR_WORDS: [&str; 16] = [
+    "all", "and", "any", "at", "between", "collate", "ilike", "in", "is", "isnull", "like", "not", "notnull", "or",
+    "similar", "some",
+];
+
+/// Returns whether the stored expression `text` has an operator that is a keyword, outside parentheses, brackets and `CASE`.
+pub(crate) fn has_keyword_operator(text: &str) -> bool {
+    let result = parse_stored(text, |parser| {
+        let (mut depth, mut has_operator) = (0, false);
+        while parser.peek_kind() != TokenKind::End {
+            match parser.advance() {
+                "(" | "[" | "case" => depth += 1,
+                ")" | "]" | "end" => depth -= 1,
+                word => has_operator |= depth <= 0 && OPERATOR_WORDS.contains(&word),
+            }
+        }
+        Ok(has_operator)
+    });
+    result.unwrap_or(true)
 }

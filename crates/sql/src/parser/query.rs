@@ -295,6 +295,10 @@ impl Parser<'_> {
             return Ok(SelectItem { expression: Expr::Wildcard(None), alias: None });
         }
         let expression = self.parse_column_expression()?;
+        // Dozens of keywords need `AS` in PostgreSQL. `of` does not, and `AS OF` has another meaning here.
+        if self.peek_kind() == TokenKind::Word && !self.is_after_select_list() && self.peek() != "of" {
+            self.record_omission(Reference::OmittedToken(" AS"));
+        }
         let has_alias = self.accept_alias_keyword()
             || (matches!(self.peek_kind(), TokenKind::Word | TokenKind::QuotedIdentifier)
                 && !self.is_after_select_list());
@@ -366,7 +370,11 @@ impl Parser<'_> {
         let is_lateral = self.accept("lateral");
         if self.peek() == "(" {
             if self.is_at_query(1) {
-                return Ok(TableRef::Derived { query: self.parse_subquery()?, is_lateral, alias: self.parse_alias()? });
+                let (query, alias) = (self.parse_subquery()?, self.parse_alias()?);
+                if alias.is_none() {
+                    self.record_omission(Reference::OmittedAlias);
+                }
+                return Ok(TableRef::Derived { query, is_lateral, alias });
             }
             let TableRef::Join(mut join) = self.parse_parenthesized(Self::parse_table_ref)? else {
                 return Err(SqlError::new(SqlState::SYNTAX_ERROR, "parentheses in FROM must hold a join or a query"));

@@ -5,7 +5,7 @@ use std::ops::Range;
 use tidemark_repr::SqlResult;
 
 use super::{Parser, TokenKind, parse_object_name, parse_stored};
-use crate::ast::{Alias, ObjectName, With};
+use crate::ast::{Alias, Expr, ObjectName, With};
 
 /// What a part of a text names.
 pub(crate) enum Reference {
@@ -19,6 +19,10 @@ pub(crate) enum Reference {
     Schema(String),
     /// A column with its qualifier. `*` has no name.
     Column(Option<ObjectName>, Option<String>),
+    /// The empty range at which PostgreSQL's grammar needs this token.
+    OmittedToken(&'static str),
+    /// The empty range after a subquery in `FROM` without an alias, which PostgreSQL 15 needs.
+    OmittedAlias,
     /// The start of the scope of a `WITH` query. None remains in a result.
     CommonTable(String),
 }
@@ -82,6 +86,28 @@ impl Parser<'_> {
         if let Some(references) = &mut self.references {
             let range = self.tokens[first_index].start as usize..self.tokens[self.index - 1].end as usize;
             references.push((range, build_reference()));
+        }
+    }
+
+    /// Records `omission` after the last consumed token, if references are collected.
+    pub(super) fn record_omission(&mut self, omission: Reference) {
+        if let Some(references) = &mut self.references {
+            let offset = self.tokens[self.index - 1].end as usize;
+            references.push((offset..offset, omission));
+        }
+    }
+
+    /// Records the parentheses that PostgreSQL needs before a subscript of `operand`, whose first token has `first_index`.
+    pub(super) fn record_subscripted_operand(&mut self, first_index: usize, operand: &Expr) {
+        let first = self.tokens[first_index];
+        let start = first.start as usize;
+        let is_parenthesized = self.text[start..].starts_with('(') && first.value as usize == self.index - 1;
+        if let Some(references) = &mut self.references
+            && !is_parenthesized
+            && !matches!(operand, Expr::Column { .. } | Expr::Field { .. } | Expr::Subscript { .. })
+        {
+            references.push((start..start, Reference::OmittedToken("(")));
+            self.record_omission(Reference::OmittedToken(")"));
         }
     }
 

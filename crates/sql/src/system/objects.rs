@@ -4,7 +4,7 @@ use tidemark_catalog::{Catalog, Item};
 
 use super::relations::{list_constraints, list_indexes};
 use super::{Definition, Rows, define_relation, get_item_oid, push_row};
-use crate::binder::add_query_offsets;
+use crate::binder::{DumpedQuery, prepare_dumped_query};
 use crate::definition::{format_definition, format_query, may_see_added_columns};
 use crate::parser::keywords::{FUNCTION_ONLY_WORDS, RESERVED_WORDS};
 
@@ -64,23 +64,23 @@ pub(super) fn format_view_definition(catalog: &Catalog, item: &Item) -> Option<S
     Some(format!(" {};", environment.map_or(text.to_owned(), format_text)))
 }
 
-/// Returns `query` with the column names of the view `item`, which a dump states nowhere else.
-fn format_qualified_definition(item: &Item, query: &str) -> String {
+/// Returns `query` with the names and the types of the columns of the view `item`, which a dump states nowhere else.
+fn format_qualified_definition(item: &Item, select_list: &str, query: &str) -> String {
     match item.get_columns().len() {
         0 => format!(" {query};"),
-        column_count => format!(" SELECT * FROM ({query}) definition ({});", item.format_columns(0..column_count)),
+        column_count => {
+            format!(" SELECT {select_list} FROM ({query}) definition ({});", item.format_columns(0..column_count))
+        }
     }
 }
 
 fn build_definitions(catalog: &Catalog, rows: &mut Rows<'_>) {
     for item in catalog.list_items() {
         let Some((text, environment)) = crate::definition::find_view_source(catalog, item) else { continue };
+        let DumpedQuery { text, select_list } = prepare_dumped_query(catalog, item, text, &environment);
         let (definition, qualified) = (
             format_view_definition(catalog, item),
-            format_qualified_definition(
-                item,
-                &format_query(catalog, &add_query_offsets(catalog, item, text, &environment), &environment, true),
-            ),
+            format_qualified_definition(item, &select_list, &format_query(catalog, &text, &environment, true)),
         );
         push_row!(rows, { oid: get_item_oid(item), definition: definition.as_ref(), qualified_definition: &qualified });
     }

@@ -11,7 +11,7 @@ use super::objects::format_view_definition;
 use super::static_catalog::{BTREE_OID, HEAP_OID};
 use super::types::{get_collation_oid, get_storage};
 use super::*;
-use crate::binder::{format_check_text, format_default_text};
+use crate::binder::{format_check_text, format_default_text, format_portable_default, format_portable_expression};
 
 /// `CHECK` constraints and defaults are numbered from here, in the order of the catalog.
 const FIRST_DERIVED_OID: u32 = 1 << 30;
@@ -248,7 +248,7 @@ pub(super) fn list_constraints(catalog: &Catalog) -> Vec<ConstraintEntry<'_>> {
         on: item,
         columns: check.predicate.expression.list_columns().into_iter().collect(),
         index_oid: None,
-        definition: format!("CHECK ({})", format_check_text(catalog, item, table, check)),
+        definition: format!("CHECK ({})", format_portable_expression(&format_check_text(catalog, item, table, check))),
     });
     keys.chain(checks).collect()
 }
@@ -259,7 +259,7 @@ fn describe_item<'a>(catalog: &Catalog, item: &'a Item) -> Option<Class<'a>> {
         column,
         default: table
             .and_then(|table| table.defaults[index].as_ref())
-            .map(|default| format_default_text(catalog, column, default)),
+            .map(|default| format_portable_default(&format_default_text(catalog, column, default)).into()),
     };
     Some(Class {
         oid: get_item_oid(item),

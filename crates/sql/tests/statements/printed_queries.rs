@@ -1,5 +1,6 @@
 //! The text of `SHOW CREATE` and that of a dump bind to the plan of the view, whatever its inputs are called now.
 
+use tidemark_catalog::{CatalogOp, ItemKind};
 use tidemark_expr::RelationExpr;
 use tidemark_repr::Datum;
 use tidemark_sql::optimizer::optimize;
@@ -92,7 +93,7 @@ fn a_printed_query_has_the_plan_of_its_view() {
 fn a_query_that_cannot_be_printed_fails_when_it_is_loaded() {
     for query in [
         "SELECT to_jsonb(j) FROM (notes JOIN carriers ON to_jsonb(notes) ? name) j",
-        "SELECT to_jsonb(notes) FROM notes WHERE EXISTS (SELECT * FROM (SELECT 1, 2), notes)",
+        "SELECT to_jsonb(notes) FROM notes WHERE EXISTS (SELECT * FROM (SELECT 1 AS shipment, 2, 3) s JOIN notes USING (shipment))",
     ] {
         let mut session = Session::new();
         session.execute(&format!("CREATE VIEW original AS {query}; ALTER TABLE notes ADD author text")).unwrap();
@@ -119,4 +120,54 @@ fn defaults_and_checks_are_printed_with_the_present_names_of_their_relations() {
         find_text(&session, "tidemark.definitions", "definition", expected);
         find_text(&session, "tidemark.objects", "create_sql", expected);
     }
+}
+
+#[test]
+fn a_dump_adds_an_offset_to_exactly_the_timestamptz_literals() {
+    // `$Z` is a literal that gets its offset, and `$L` the same literal without one.
+    for query in [
+        "SELECT timestamptz $Z = '2019-12-31 15:00Z' AND timestamptz '2020-01-02$O' = '2020-01-01 15:00Z'",
+        "SELECT false AND sent_at > $Z FROM public.shipments",
+        "SELECT $Z::timestamptz(0) AS a, $L::date AS b, $L::timestamp AS c, $L::text::timestamptz AS d, ROW($L)::text AS e",
+        "SELECT concat($L, sent_at) FROM public.shipments WHERE sent_at IN ($Z, $Z) AND $Z BETWEEN sent_at::date AND sent_at",
+        "SELECT sent_at FROM public.shipments UNION SELECT $Z",
+        "SELECT (SELECT sent_at > $Z) AS a, $L AS b FROM public.shipments GROUP BY (SELECT sent_at > $Z)",
+        "SELECT id::text = $L AS a, max(sent_at) > $Z AS b FROM public.shipments GROUP BY id::text = $L",
+    ] {
+        let mut session = Session::new();
+        session.context.time_zone = tidemark_repr::TimeZone::from_offset(9 * 3600);
+        let query = query.replace("$L", "'2020-01-01'").replace("$Z", "'2020-01-01$O'");
+        session.execute(&format!("CREATE VIEW original AS {}", query.replace("$O", ""))).unwrap();
+        let dumped = find_text(&session, "tidemark.definitions", "qualified_definition", "SELECT");
+        assert!(dumped.contains(&query.replace("$O", " 00:00:00+09")), "{dumped}");
+    }
+}
+
+#[test]
+fn a_dump_keeps_the_column_types_of_a_view_whose_input_was_widened() {
+    let mut session = Session::new();
+    let query = "SELECT sum(carrier) AS \"Total\", ARRAY[sum(carrier)] AS totals, max(carrier) FROM shipments";
+    session.execute(&format!("CREATE MATERIALIZED VIEW original IN CLUSTER first AS {query}")).unwrap();
+    let find_dumped = |session: &Session| find_text(session, "tidemark.definitions", "qualified_definition", "SELECT");
+    assert!(find_dumped(&session).starts_with(" SELECT * FROM"));
+    session.execute("ALTER TABLE shipments ALTER carrier TYPE bigint").unwrap();
+    session.execute(&format!("CREATE MATERIALIZED VIEW dumped IN CLUSTER first AS {}", find_dumped(&session))).unwrap();
+    assert_eq!(session.get_item("dumped").get_columns(), session.get_item("original").get_columns());
+}
+
+#[test]
+fn a_default_of_an_earlier_release_is_printed_in_parentheses() {
+    let mut session = Session::new();
+    let statement = &tidemark_sql::parse("CREATE TABLE flags (is_set bool DEFAULT (true AND false))").unwrap()[0];
+    let mut operations = session.collect_operations(&session.catalog, statement).unwrap();
+    for operation in &mut operations {
+        if let CatalogOp::CreateItem { kind, .. } = operation
+            && let ItemKind::Table(table) = &mut **kind
+        {
+            table.defaults[0].as_mut().unwrap().sql = "true AND false".to_owned();
+        }
+    }
+    session.catalog.apply_all(&operations, 10_000).unwrap();
+    assert_eq!(session.get_item("flags").as_table().unwrap().defaults[0].as_ref().unwrap().sql, "true AND false");
+    assert_eq!(find_text(&session, "pg_catalog.pg_attrdef", "adbin", "AND"), "(true AND false)");
 }
