@@ -3,6 +3,7 @@
 //! The command registers as a frontend that serves no SQL, so its snapshot hold is leased and listed
 //! like a transaction's. It is draining from the start, and so leaves the deployment however it ends.
 
+use std::cell::Cell;
 use std::ops::Bound;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use tidemark_catalog::Item;
 use tidemark_client::{HistoryClient, NodeContext, PeekClient, ReadCoordinator};
 use tidemark_expr::{Mfp, RelationExpr};
 use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
-use tidemark_repr::{Key, PartitionId, RowBatch, RowBatchBuilder, SqlError, SqlState, Timestamp};
+use tidemark_repr::{Key, PartitionId, RowBatch, RowBatchBuilder, SqlError, SqlResult, SqlState, Timestamp};
 use tidemark_store::{KeyRange, ScanOrder, Selection};
 
 use super::format::{self, CATALOG_FILE, FileSummary, Manifest, RecordWriter};
@@ -26,7 +27,7 @@ use crate::files;
 const CONCURRENT_READ_COUNT: usize = 2;
 /// A record, which a restore commits as one transaction, ends once it has this size.
 const RECORD_BYTES: usize = 1 << 20;
-/// The first page size for a partition that exceeds `--max-read-bytes`. It is halved until a page fits.
+/// The first page size for a partition that is read in key order. It is halved until a page fits.
 const MAX_PAGE_ROW_COUNT: usize = 1 << 20;
 
 /// A backup starts again if a table or a history is dropped before it is copied. Without that it would be no state that ever existed.
@@ -37,8 +38,7 @@ const MAX_ATTEMPTS: usize = 10;
 pub struct BackupOptions {
     /// A new or empty directory.
     directory: PathBuf,
-    /// The largest result of one read. A larger partition is read in key order, which makes its worker
-    /// build an ordered index.
+    /// The largest result of one read. A larger partition is read in pages.
     #[arg(long, default_value_t = 256 << 20)]
     max_read_bytes: usize,
     /// The longest wait for one read.
@@ -109,7 +109,8 @@ async fn copy_snapshot(
     let mut catalog_file = RecordWriter::create(directory.join(CATALOG_FILE))?;
     catalog_file.write_record(&snapshot.catalog)?;
     manifest.files.insert(CATALOG_FILE.into(), catalog_file.finish()?);
-    let copier = Copier { options, directory, peeks: PeekClient::new(node), timestamp: snapshot.timestamp };
+    let (peeks, prefers_scans) = (PeekClient::new(node), Cell::new(false));
+    let copier = Copier { options, directory, peeks, timestamp: snapshot.timestamp, prefers_scans };
     let mut partitions: Vec<_> = format::list_table_partitions(&snapshot.catalog).collect();
     // The newest tables are the likeliest to be dropped, as a job's staging table is.
     partitions.sort_by_key(|(table, _)| std::cmp::Reverse(table.created_at));
@@ -138,22 +139,49 @@ struct Copier<'a> {
     directory: &'a Path,
     peeks: PeekClient,
     timestamp: Timestamp,
+    /// Whether a partition has been too large for one read. A full worker refuses each such read only after a wait.
+    prefers_scans: Cell<bool>,
 }
 
 impl Copier<'_> {
     /// Returns the name and the summary of the written file, and its number of rows.
     async fn copy_partition(&self, table: &Item, partition: PartitionId) -> anyhow::Result<(String, FileSummary, u64)> {
         let name = format::format_partition_file(partition);
-        let mut file = RecordWriter::create(self.directory.join(&name))?;
-        let row_count = match self.read_rows(partition, Selection::All, None).await {
-            Err(error) if has_state(&error, SqlState::OUT_OF_MEMORY) => {
+        let path = self.directory.join(&name);
+        let mut file = RecordWriter::create(path.clone())?;
+        if !self.prefers_scans.get() {
+            match self.read_rows(partition, Selection::All, None).await {
+                Err(error) if has_state(&error, SqlState::OUT_OF_MEMORY) => self.prefers_scans.set(true),
+                rows => {
+                    let row_count = write_rows(&mut file, &rows?)?;
+                    return Ok((name, file.finish()?, row_count));
+                }
+            }
+        }
+        let row_count = match self.copy_scan(partition, &mut file).await {
+            // A scan can be interrupted, and can lack the memory for the rows that have changed since its timestamp.
+            Err(error) if error.is::<SqlError>() => {
+                tidemark_runtime::fs::remove_file(&path)?;
+                file = RecordWriter::create(path)?;
                 self.copy_pages(table, partition, &mut file).await?
             }
-            rows => write_rows(&mut file, &rows?)?,
+            result => result?,
         };
         Ok((name, file.finish()?, row_count))
     }
 
+    /// Copies `partition` with one paged scan, which needs no index.
+    async fn copy_scan(&self, partition: PartitionId, file: &mut RecordWriter) -> anyhow::Result<u64> {
+        let max_bytes = self.options.max_read_bytes;
+        let peek = Peek { partition, unchanged_since: None, selection: Selection::All, plan: None, max_bytes };
+        let (mut scan, mut row_count) = (self.peeks.start_paged_scan(self.timestamp, vec![peek], Vec::new()), 0);
+        while let Some(rows) = self.wait_for_read(scan.receive_rows(RECORD_BYTES.min(max_bytes.div_ceil(2)))).await? {
+            row_count += write_rows(file, &rows)?;
+        }
+        Ok(row_count)
+    }
+
+    /// Copies `partition` with independent reads in key order. Without memory for an ordered index, each scans all its rows.
     async fn copy_pages(&self, table: &Item, partition: PartitionId, file: &mut RecordWriter) -> anyhow::Result<u64> {
         let RelationExpr::Get { arity, padding, .. } = table.build_get() else { anyhow::bail!("not a collection") };
         let (columns, mfp) = (table.get_key_columns(), Mfp::new(arity).with_padding(padding));
@@ -181,12 +209,16 @@ impl Copier<'_> {
         selection: Selection,
         plan: Option<PeekPlan>,
     ) -> anyhow::Result<RowBatch> {
-        let BackupOptions { max_read_bytes: max_bytes, timeout, .. } = *self.options;
+        let max_bytes = self.options.max_read_bytes;
         let peek = Peek { partition, unchanged_since: None, selection, plan: plan.map(Arc::new), max_bytes };
         let mut call = self.peeks.peek_all(self.timestamp, vec![peek]);
-        let results = tokio::time::timeout(timeout, call.wait()).await;
-        let mut results = results.with_context(|| format!("no replica answered within --timeout {timeout:?}"))??;
-        results.pop().context("the peek has no result")
+        self.wait_for_read(call.wait()).await?.pop().context("the peek has no result")
+    }
+
+    async fn wait_for_read<T>(&self, read: impl Future<Output = SqlResult<T>>) -> anyhow::Result<T> {
+        let timeout = self.options.timeout;
+        let result = tokio::time::timeout(timeout, read).await;
+        Ok(result.with_context(|| format!("no replica answered within --timeout {timeout:?}"))??)
     }
 }
 

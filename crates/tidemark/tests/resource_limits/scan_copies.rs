@@ -114,3 +114,27 @@ async fn a_backup_of_a_table_that_fills_half_of_its_worker_stays_within_the_limi
     let sql = "SELECT count(*) FROM documents WHERE body = repeat(md5(id::text), 3125)";
     assert_eq!(query_integer(&restored.connect(0).await, sql).await, 900);
 }
+
+/// Without memory for an ordered index, each read of a key range scans the whole partition.
+#[tokio::test]
+async fn a_backup_scans_a_large_partition_once() {
+    let (cluster, restored) = (start_with_ingest_limit(LIMIT_MIB, &[]), crate::common::TestCluster::start_small());
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 1")
+        .await;
+    query_rows(&client, "INSERT INTO documents SELECT id, repeat(md5(id::text), 20) FROM generate_series(1, 12000) id")
+        .await;
+    let backup_directory = tempfile::tempdir().unwrap();
+    let (path, worker) = (backup_directory.path().to_str().unwrap(), cluster.get_node("ingest-0"));
+    let earlier_count = worker.fetch_metric("tidemark_deferred_peeks_total").await;
+    for output in
+        [cluster.run_tool(&["backup", path, "--max-read-bytes=4000000"]), restored.run_tool(&["restore", path])]
+    {
+        assert!(output.status.success(), "{output:?}");
+    }
+    // Only the refused read of the whole partition is a peek, which can be sent again. Pages in key order took 11 more.
+    let peek_count = worker.fetch_metric("tidemark_deferred_peeks_total").await - earlier_count;
+    assert!(peek_count <= 4.0, "the backup sent {peek_count} peeks");
+    let sql = "SELECT count(*) FROM documents WHERE body = repeat(md5(id::text), 20)";
+    assert_eq!(query_integer(&restored.connect(0).await, sql).await, 12000);
+}
