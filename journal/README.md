@@ -417,6 +417,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1171: a read with `real_time_recency` gives 72000 after its frontend was cut off](bugs/C1171-recency-wait-fails-with-72000.md)
 - [C1190: the resize of a primary index takes a full worker past its cap](bugs/C1190-index-resize-exceeds-the-cap.md)
 - [C1210: a table that is dropped right after a bulk write stays on a follower's disk](bugs/C1210-table-dropped-during-bulk-write-stays-on-disk.md)
+- [C1220: `pg_dump --quote-all-identifiers` fails](bugs/C1220-dump-with-quoted-identifiers-fails.md)
+- [C1221: a backup of a nearly full worker takes minutes](bugs/C1221-backup-of-full-worker-takes-minutes.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -499,6 +501,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D929: After a catalog eviction, the replacement of a worker that is only down deletes the last copy of earlier times](bugs/D929-replacement-discards-history-before-eviction.md)
 - [D930: a trial upgrade on a copy of a `tidemark up` directory takes the original's replication slot](bugs/D930-upgraded-up-copy-takes-slot.md)
 - [D1126: `dbt test --store-failures` drops retained history](bugs/D1126-dbt-stored-failures-drop-history.md)
+- [D1140: a dump prints a default without the parentheses that `CREATE TABLE` needs](bugs/D1140-dump-prints-default-without-parentheses.md)
+- [D1144: the rows of a table without columns do not load from a dump](bugs/D1144-dump-loses-rows-without-columns.md)
 - [D1145: an upgrade that fails a retained view loses its last times, also in its dependents](bugs/D1145-failed-upgrade-of-view-loses-last-times.md)
 - [D1160: after an eviction, the times before a rename are unreadable under both names](bugs/D1160-eviction-hides-history-before-rename.md)
 - [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
@@ -702,6 +706,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1050: a dump omits the offset of a `timestamptz` literal whose effect depends on another literal](bugs/W1050-dump-omits-offset-of-dependent-literal.md)
 - [W1120: with `real_time_recency`, a parameter keeps the type from before an upstream widening](bugs/W1120-recent-read-keeps-former-parameter-type.md)
 - [W1130: a source that is a synchronous standby overwrites rows after a key is extended](bugs/W1130-synchronous-standby-skips-catalog-check.md)
+- [W1142: after a widened column, the readers of a materialized `sum` have other rows in a loaded dump](bugs/W1142-dump-changes-readers-of-widened-sum.md)
+- [W1143: a dump omits the offsets of two `timestamptz` literals that only change the plan together](bugs/W1143-dump-omits-offsets-of-folded-literals.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
