@@ -5,8 +5,9 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidemark_catalog::{Catalog, Check, Item, StoredExpr, Table, format_name};
-use tidemark_expr::ScalarExpr;
+use tidemark_catalog::{
+    Catalog, Check, InputItem, Item, QualifiedName, StoredExpr, Table, ViewEnvironment, ViewInput, format_name,
+};
 use tidemark_repr::Column;
 use tidemark_repr::work::charge_rows;
 
@@ -16,8 +17,8 @@ use super::literal_offsets::add_expression_offsets;
 use super::stored::BindSyntax;
 use crate::BindContext;
 use crate::ast::ObjectName;
-use crate::definition::{find_literal_time_zone, quote_string};
-use crate::parser::{Reference, parse_expression, rewrite_references};
+use crate::definition::{add_name_casts, find_literal_time_zone, list_integers, list_named_items, quote_string};
+use crate::parser::{Reference, list_string_literals, parse_expression, parse_object_name, rewrite_references};
 use crate::system::{find_system_relation, get_item_oid};
 
 /// Bounds the assignments of relations to the literals of one expression that are bound.
@@ -47,12 +48,13 @@ fn format_expression<'a>(catalog: &Catalog, stored: &'a StoredExpr, bind_syntax:
 
 /// The names are qualified, because a dump is loaded without a search path.
 fn rename_literals<'a>(catalog: &Catalog, stored: &'a StoredExpr, bind_syntax: &impl BindSyntax) -> Cow<'a, str> {
-    let names = list_item_names(&stored.sql);
+    let mut items = list_named_items(catalog, stored);
+    let Some(item) = items.first() else { return Cow::Borrowed(&stored.sql) };
+    let text = add_expression_casts(catalog, stored, item, bind_syntax);
+    let (names, integers) = (list_item_names(&text), list_integers(&stored.expression));
     if names.is_empty() {
         return Cow::Borrowed(&stored.sql);
     }
-    let integers = list_integers(&stored.expression);
-    let mut items = Vec::from_iter(catalog.list_items().filter(|item| integers.contains(&get_item_oid(item).into())));
     items.sort_by_key(|item| integers.iter().position(|integer| *integer == get_item_oid(item).into()));
     // The assignment 0 has the relations in the order of their constants, which is nearly always that of the text.
     let format_assignment = |mut number: usize| {
@@ -65,7 +67,7 @@ fn rename_literals<'a>(catalog: &Catalog, stored: &'a StoredExpr, bind_syntax: &
             Reference::Literal(name) => Some(quote_string(&format_name(&assignment.get(name)?.name))),
             _ => None,
         };
-        rewrite_references(&stored.sql, false, rewrite).ok()
+        rewrite_references(&text, false, rewrite).ok()
     };
     let context = BindContext { time_zone: find_literal_time_zone(stored), ..BindContext::default() };
     // Only the constants are compared, because the operators depend on the release and on the types of the columns.
@@ -81,6 +83,24 @@ fn rename_literals<'a>(catalog: &Catalog, stored: &'a StoredExpr, bind_syntax: &
         _ => (0..assignment_count).filter_map(format_assignment).find(has_stored_constants),
     };
     rewritten.map_or(Cow::Borrowed(&stored.sql), Cow::Owned)
+}
+
+/// Returns the text of `stored` with a cast after each name. Those names can be gone, so all of them stand for `item`.
+fn add_expression_casts(catalog: &Catalog, stored: &StoredExpr, item: &Item, bind_syntax: &impl BindSyntax) -> String {
+    let build_input = |ObjectName { schema, name }| ViewInput {
+        name: QualifiedName { schema: schema.unwrap_or_default(), item: name },
+        columns: Vec::new(),
+        is_read: false,
+        item: Some(InputItem { id: item.id, columns: Vec::new() }),
+    };
+    let names = list_string_literals(&stored.sql).into_iter().filter_map(|(_, string)| parse_object_name(&string).ok());
+    let environment = ViewEnvironment::new(find_literal_time_zone(stored), names.map(build_input).collect());
+    let context = BindContext::default();
+    let is_valid = |sql: &str| {
+        let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
+        binder.bind_nested(&context, &environment, |binder| bind_syntax(binder, &parse_expression(sql)?)).is_ok()
+    };
+    add_name_casts(&stored.sql, false, |_| true, is_valid)
 }
 
 /// Returns the distinct names in the `regclass` literals of `sql` in their order, without those of system relations.
@@ -99,14 +119,4 @@ fn list_item_names(sql: &str) -> Vec<ObjectName> {
         rewrite_references(sql, false, collect_name).ok();
     }
     names
-}
-
-/// Lists the integer constants of `expression` in their order, also those inside arrays.
-fn list_integers(expression: &ScalarExpr) -> Vec<i64> {
-    let mut integers = Vec::new();
-    expression.visit(&mut |node| {
-        let Some(datum) = node.as_literal() else { return };
-        integers.extend(datum.as_array().into_iter().flatten().chain([datum]).filter_map(|datum| datum.as_int()));
-    });
-    integers
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidemark_catalog::{Catalog, Item, ViewEnvironment, ViewInput, format_name};
 use tidemark_expr::quote_identifier;
 
+use super::name_literals::add_query_casts;
 use crate::ast::{Alias, ObjectName};
 use crate::binder::{QueryAnalysis, analyze_stored_query, find_qualified_input, generate_name};
 use crate::parser::{Reference, ReferencedNames, rewrite_references};
@@ -33,6 +34,12 @@ pub(crate) fn format_query(
     environment: &ViewEnvironment,
     is_self_contained: bool,
 ) -> String {
+    let is_renamed = |input: &ViewInput| catalog.find_input_item(input).is_some_and(|item| item.name != input.name);
+    let is_schema_renamed = |(name, oid): (&String, &u32)| find_schema_oid(catalog, name) != Some(*oid);
+    let rewrites_names = is_self_contained
+        || environment.inputs.iter().any(is_renamed)
+        || environment.schema_oids.iter().any(is_schema_renamed);
+    let text = &if rewrites_names { add_query_casts(catalog, text, environment) } else { text.to_owned() };
     if !is_self_contained {
         return rewrite_query(catalog, text, environment, None);
     }

@@ -3,6 +3,7 @@
 mod current_names;
 mod environment;
 mod format;
+mod name_literals;
 mod plan_features;
 
 pub(crate) use current_names::{find_input, format_query, may_see_added_columns, quote_string, rename_input};
@@ -11,4 +12,5 @@ pub(crate) use environment::{
     list_distant_zones,
 };
 pub(crate) use format::{format_create_index, format_definition};
+pub(crate) use name_literals::{add_name_casts, list_integers, list_named_items};
 pub(crate) use plan_features::{PlanFeatures, list_nearest, select_unambiguous};

@@ -41,7 +41,7 @@ const FIXED_OIDS: [(&str, u32); 7] = [
     ("pg_collation", 3456),
 ];
 /// Item `n` and its primary key have the [`OIDS_PER_ITEM`] object identifiers from this plus `n * OIDS_PER_ITEM`.
-const FIRST_ITEM_OID: u32 = 16_384;
+pub(crate) const FIRST_ITEM_OID: u32 = 16_384;
 const OIDS_PER_ITEM: u32 = 4;
 /// Among those, the index of a primary key has the second, and its constraint the third.
 const KEY_CONSTRAINT_OID_OFFSET: u32 = 2;

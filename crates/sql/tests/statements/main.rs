@@ -13,6 +13,7 @@ mod load_errors;
 mod optimizer_growth;
 mod plans;
 mod postponed_subqueries;
+mod printed_names;
 mod printed_queries;
 mod privileges;
 mod read_sets;
