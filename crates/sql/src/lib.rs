@@ -23,6 +23,7 @@ mod binder;
 mod definition;
 pub mod limits;
 mod logical;
+mod object_names;
 pub mod optimizer;
 mod parser;
 pub mod plan;
@@ -32,6 +33,7 @@ pub use binder::{
     append_view_changes, bind, bind_as_of, collect_read_set, is_widening, is_wider_type, list_upgrade_operations,
 };
 pub use logical::gate::gate_subqueries;
+pub use object_names::resolve_object_name;
 pub use parser::parse;
 pub use plan::{BindContext, BoundStatement, Plan};
 pub use system::{LOOKUP_SUFFIX, build_system_rows, get_system_columns, resolve_key_name};

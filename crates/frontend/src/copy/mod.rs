@@ -6,6 +6,7 @@ mod charset;
 mod dates;
 mod decode;
 mod encode;
+mod object_names;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ pub use buffer::InputBuffer;
 use charset::Charset;
 pub use decode::{BlockDecoder, CopyInput};
 pub use encode::CopyEncoder;
+pub use object_names::{list_decoded_columns, resolve_names};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 use tidemark_sql::plan::{CopyFormat, CopyOptions};
 

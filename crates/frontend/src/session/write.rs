@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidemark_query::{MutationResult, PreparedMutation, WaitReport};
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
+use tidemark_repr::{Column, Row, RowBatch, SqlError, SqlResult, SqlState, TimeZone};
 use tidemark_sql::plan::CopyFromPlan;
 use tidemark_timeline::Backoff;
 use tokio::time::{Instant, timeout};
@@ -22,7 +22,9 @@ use super::prepare::Prepared;
 use super::query::{add_wait_cause, build_statement_context};
 use super::transaction::Block;
 use crate::build_limit_error;
-use crate::copy::{BlockDecoder, CopyInput, InputBuffer, get_wire_format, resolve_encoding};
+use crate::copy::{
+    BlockDecoder, CopyInput, InputBuffer, get_wire_format, list_decoded_columns, resolve_encoding, resolve_names,
+};
 use crate::protocol::{CommandTag, Formats, Request, RowEncoding, build_violation};
 use crate::statement::{Action, Compiled};
 
@@ -263,8 +265,11 @@ impl Session {
                 let buffer = copy_data.input.ok_or_else(|| SqlError::internal("COPY FROM has no input"))?;
                 let select_plan = || select_copy_plan(initial, plan, buffer, copy_data.is_start_confirmed, time_zone);
                 let plan = self.connection.run_interruptibly(select_plan)??;
-                let input = describe_copy_input(&plan, time_zone);
-                let loading = Box::pin(work.copy_rows(&plan, decode_blocks(&input, buffer), &context, source));
+                let (columns, bind_context) = (list_decoded_columns(&plan), &*self.settings.bind_context);
+                let input = describe_copy_input(&plan, &columns, time_zone);
+                let blocks = decode_blocks(&input, buffer)
+                    .map(|rows| resolve_names(rows?, &plan, &snapshot.catalog, bind_context));
+                let loading = Box::pin(work.copy_rows(&plan, blocks, &context, source));
                 let outcome = self.connection.wait_for(loading).await;
                 outcome.map(|result| result.map(|row_count| MutationResult { row_count, returning: Vec::new() }))
             }
@@ -298,7 +303,7 @@ fn select_copy_plan(
         // The number of fields fits only one of the two plans.
         let may_fit_latest = !is_start_confirmed
             && initial.columns != latest.columns
-            && decode_blocks(&describe_copy_input(&plan, time_zone), buffer)
+            && decode_blocks(&describe_copy_input(&plan, &list_decoded_columns(&plan), time_zone), buffer)
                 .find_map(Result::err)
                 .is_some_and(|error| error.state == SqlState::BAD_COPY_FILE_FORMAT);
         return Ok(if may_fit_latest { latest.clone() } else { plan });
@@ -322,11 +327,11 @@ fn decode_blocks<'a>(
     buffer.read_blocks().map(move |block| block.and_then(|(bytes, is_last)| decoder.decode_block(&bytes, is_last)))
 }
 
-fn describe_copy_input(plan: &CopyFromPlan, time_zone: TimeZone) -> CopyInput<'_> {
-    let (columns, key_columns) = (plan.table.get_columns(), plan.table.get_key_columns());
+fn describe_copy_input<'a>(plan: &'a CopyFromPlan, columns: &'a [Column], time_zone: TimeZone) -> CopyInput<'a> {
+    let key_columns = plan.table.get_key_columns();
     CopyInput {
         table_name: &plan.table.name.item,
-        columns: plan.columns.iter().map(|&index| &columns[index]).collect(),
+        columns: columns.iter().collect(),
         key_flags: plan.is_changes.then(|| plan.columns.iter().map(|index| key_columns.contains(index)).collect()),
         options: &plan.options,
         time_zone,

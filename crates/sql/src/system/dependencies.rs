@@ -2,7 +2,9 @@
 
 use tidemark_catalog::Item;
 
+use super::relations::list_constraints;
 use super::*;
+use crate::definition::list_named_items;
 
 /// The extension to which the schema `tidemark` belongs. Below 16,384, `pg_dump` takes it for built in and skips its members.
 pub(super) const EXTENSION_OID: u32 = 14;
@@ -26,6 +28,37 @@ fn list_grouped_keys<'a>(catalog: &'a Catalog, view: &'a Item) -> impl Iterator<
         .into_iter()
         .flat_map(|analysis| analysis.grouped_keys)
         .filter_map(|id| catalog.get_item(id).map(|item| &**item))
+}
+
+/// Lists each default and check, by its class and its object identifier, with each relation that it names.
+fn list_expression_dependencies(catalog: &Catalog) -> Vec<((&'static str, u32), &Item)> {
+    let (mut defaults, mut checks) = (HashMap::new(), HashMap::new());
+    for (item, table) in catalog.list_items().filter_map(|item| Some((item, item.as_table()?))) {
+        for ((index, _), number) in item.list_visible_columns().zip(1..) {
+            let named = table.defaults[index].iter().flat_map(|default| list_named_items(catalog, default));
+            named.for_each(|other| {
+                defaults.entry((i64::from(get_item_oid(item)), number)).or_insert_with(Vec::new).push(other)
+            });
+        }
+        for check in &table.checks {
+            let named = list_named_items(catalog, &check.predicate);
+            checks.extend((!named.is_empty()).then_some(((item.id, &*check.name), named)));
+        }
+    }
+    let mut dependencies = Vec::new();
+    let default_rows =
+        (!defaults.is_empty()).then(|| build_system_rows(catalog, "pg_catalog.pg_attrdef", "")).flatten();
+    for row in default_rows.iter().flatten() {
+        let [oid, table_oid, number] =
+            [0, 1, 2].map(|index| row.get_datum(index).as_int().expect("the column is an integer"));
+        let named = defaults.get(&(table_oid, number)).into_iter().flatten();
+        dependencies.extend(named.map(|item| (("pg_attrdef", oid as u32), *item)));
+    }
+    for constraint in if checks.is_empty() { Vec::new() } else { list_constraints(catalog) } {
+        let named = checks.get(&(constraint.on.id, &*constraint.name)).into_iter().flatten();
+        dependencies.extend(named.map(|item| (("pg_constraint", constraint.oid), *item)));
+    }
+    dependencies
 }
 
 pub(super) fn build_rules(catalog: &Catalog, rows: &mut Rows<'_>) {
@@ -59,6 +92,10 @@ pub(super) fn build_dependencies(catalog: &Catalog, rows: &mut Rows<'_>) {
         for input in view.dependencies.iter().filter_map(|id| catalog.get_item(*id)) {
             push_dependency(("pg_rewrite", oid), ("pg_class", get_item_oid(input)), "n");
         }
+    }
+    // `pg_dump` creates the relation of a `regclass` literal first, or adds the default or the check afterwards.
+    for (object, item) in list_expression_dependencies(catalog) {
+        push_dependency(object, ("pg_class", get_item_oid(item)), "n");
     }
     let relations =
         RELATIONS.iter().filter(|relation| relation.schema == "tidemark").map(|relation| ("pg_class", relation.oid));

@@ -66,3 +66,18 @@ async fn a_key_is_added_to_a_table_above_the_memory_of_a_query() {
     }
     assert_eq!(query_error(&client, "INSERT INTO scans VALUES (4999)").await.0, "23505");
 }
+
+#[tokio::test]
+async fn a_default_and_a_check_depend_on_the_relations_that_they_name() {
+    let cluster = TestCluster::start_small();
+    let client = cluster.connect(0).await;
+    let schema = "CREATE TABLE loads (id int DEFAULT 1 CHECK (id > 0)); CREATE TABLE docks (id int);
+        CREATE TABLE audits (id int DEFAULT 2, origin regclass DEFAULT 'loads' CONSTRAINT known CHECK (origin <> 'docks'::regclass))";
+    query_rows(&client, schema).await;
+    let defaults = "SELECT adnum, refobjid::regclass::text FROM pg_depend JOIN pg_attrdef d ON d.oid = objid
+        WHERE classid = 'pg_attrdef'::regclass";
+    assert_eq!(query_rows(&client, defaults).await, ["2|loads"]);
+    let checks = "SELECT conname, refobjid::regclass::text FROM pg_depend JOIN pg_constraint k ON k.oid = objid
+        WHERE classid = 'pg_constraint'::regclass";
+    assert_eq!(query_rows(&client, checks).await, ["known|docks"]);
+}
