@@ -18,6 +18,6 @@ GRANT USAGE ON SCHEMA site TO clerk;
 GRANT SELECT, INSERT ON scans TO clerk;
 -- These name relations that follow them in a dump, or that depend on them.
 CREATE TABLE audits (id int, origin regclass DEFAULT 'scans', inputs regclass[], home regnamespace, CHECK (origin <> 'busy'));
-CREATE VIEW audit_ids AS SELECT id, regclass 'totals'::text AS relation FROM audits;
+CREATE VIEW audit_ids AS SELECT id, (regclass 'totals')::text AS relation FROM audits;
 ALTER TABLE audits ADD CHECK (origin <> 'audit_ids');
 INSERT INTO audits VALUES (1, '"Notes"', ARRAY['scans'::regclass, NULL, '"Notes"'], 'site'), (2, NULL, NULL, NULL);

@@ -12,7 +12,7 @@ use tidemark_repr::work::charge_rows;
 use super::find_input;
 use crate::ast::ObjectName;
 use crate::binder::analyze_stored_query;
-use crate::parser::{Reference, list_string_literals, list_uncast_literals, parse_object_name, rewrite_references};
+use crate::parser::{Reference, list_string_literals, parse_object_name, rewrite_references};
 use crate::system::{FIRST_ITEM_OID, get_item_oid};
 
 const UNKNOWN_NAME: &str = "tidemark_unknown_name";
@@ -51,7 +51,14 @@ pub(crate) fn add_name_casts(
 ) -> String {
     let replace_string =
         |range: &Range<usize>, name| format!("{} '{name}' {}", &text[..range.start], &text[range.end..]);
-    let mut literals = list_uncast_literals(text);
+    // A further cast of `regclass 'name'` does not decide the type of its string.
+    let has_open_type = |range: &Range<usize>| {
+        let mut words = text[..range.start].trim_end().rsplit(|character: char| !character.is_alphanumeric());
+        !text[range.end..].trim_start().starts_with("::")
+            || words.next().is_some_and(|word| ["regclass", "regnamespace"].contains(&&*word.to_ascii_lowercase()))
+    };
+    let mut literals = list_string_literals(text);
+    literals.retain(|(range, _)| has_open_type(range));
     literals.retain(|(_, string)| parse_object_name(string).is_ok_and(|name| is_candidate(&name)));
     let mut rewritten = text.to_owned();
     for (range, _) in literals.into_iter().take(MAX_CANDIDATE_COUNT).rev() {
