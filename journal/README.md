@@ -412,6 +412,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1125: the drop of a former input view during a `REVOKE` on its table denies history for good](bugs/C1125-dropped-view-makes-revoke-permanent.md)
 - [C1129: after a coordinator failover, the documented check of a replication factor reports that it is done](bugs/C1129-replication-check-after-failover.md)
 - [C1146: Tidemark accepts forms whose dump PostgreSQL 15 refuses](bugs/C1146-dump-has-forms-that-postgresql-refuses.md)
+- [C1147: a dump loses a view with the literal `regclass 'name'`](bugs/C1147-dump-loses-view-with-typed-regclass-literal.md)
 - [C1161: `--check-stored-views` stops the coordinators after a repeated definition with another time zone](bugs/C1161-check-of-stored-views-has-false-alarm.md)
 - [C1170: the first snapshot of a source scans each of its empty tables](bugs/C1170-first-snapshot-scans-empty-tables.md)
 - [C1171: a read with `real_time_recency` gives 72000 after its frontend was cut off](bugs/C1171-recency-wait-fails-with-72000.md)
@@ -502,6 +503,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D930: a trial upgrade on a copy of a `tidemark up` directory takes the original's replication slot](bugs/D930-upgraded-up-copy-takes-slot.md)
 - [D1126: `dbt test --store-failures` drops retained history](bugs/D1126-dbt-stored-failures-drop-history.md)
 - [D1140: a dump prints a default without the parentheses that `CREATE TABLE` needs](bugs/D1140-dump-prints-default-without-parentheses.md)
+- [D1141: a dump loses the rows of a table with a `regclass` column, and a table whose default names a later relation](bugs/D1141-dump-loses-tables-with-regclass.md)
 - [D1144: the rows of a table without columns do not load from a dump](bugs/D1144-dump-loses-rows-without-columns.md)
 - [D1145: an upgrade that fails a retained view loses its last times, also in its dependents](bugs/D1145-failed-upgrade-of-view-loses-last-times.md)
 - [D1160: after an eviction, the times before a rename are unreadable under both names](bugs/D1160-eviction-hides-history-before-rename.md)
