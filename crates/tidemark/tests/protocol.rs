@@ -180,19 +180,21 @@ fn the_last_query_of_a_pipeline_reports_the_conflict_of_its_commit() {
         [parse, encode_message(b'B', &[&[0; 8]]), encode_message(b'E', &[&[0; 5]])].concat()
     };
     let update_sql = "UPDATE docks SET pallets = pallets * 2";
-    client.0.get_mut().write_all(&[encode_statement(update_sql), encode_message(b'H', &[])].concat()).unwrap();
-    let expected =
-        [encode_message(b'1', &[]), encode_message(b'2', &[]), encode_message(b'C', &[b"UPDATE 1\0"])].concat();
-    let mut response = vec![0; expected.len()];
-    client.0.read_exact(&mut response).unwrap();
-    assert_eq!(response, expected);
+    for (last_sql, completion) in [("SELECT FROM docks WHERE pallets < 0", "C SELECT 0\\x00"), ("-- empty", "I ")] {
+        client.0.get_mut().write_all(&[encode_statement(update_sql), encode_message(b'H', &[])].concat()).unwrap();
+        let expected =
+            [encode_message(b'1', &[]), encode_message(b'2', &[]), encode_message(b'C', &[b"UPDATE 1\0"])].concat();
+        let mut response = vec![0; expected.len()];
+        client.0.read_exact(&mut response).unwrap();
+        assert_eq!(response, expected);
 
-    other.exchange_messages(&encode_query(update_sql));
-    let query = encode_statement("SELECT FROM docks WHERE pallets < 0");
-    let pipeline = [&query[..], &query, &encode_message(b'S', &[])].concat();
-    let first_responses = ["1 ", "2 ", "C SELECT 0\\x00", "1 ", "2 "];
-    assert_eq!(client.exchange_messages(&pipeline), [&first_responses[..], &["E C40001", "Z I"]].concat());
-    assert_eq!(client.exchange_messages(&pipeline), [&first_responses[..], &["C SELECT 0\\x00", "Z I"]].concat());
+        other.exchange_messages(&encode_query(update_sql));
+        let query = encode_statement(last_sql);
+        let pipeline = [&query[..], &query, &encode_message(b'S', &[])].concat();
+        let first_responses = ["1 ", "2 ", completion, "1 ", "2 "];
+        assert_eq!(client.exchange_messages(&pipeline), [&first_responses[..], &["E C40001", "Z I"]].concat());
+        assert_eq!(client.exchange_messages(&pipeline), [&first_responses[..], &[completion, "Z I"]].concat());
+    }
 }
 
 #[test]

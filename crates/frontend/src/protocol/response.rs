@@ -81,7 +81,7 @@ pub enum AuthenticationStep {
 #[derive(Debug, Default)]
 pub struct Output {
     bytes: Vec<u8>,
-    /// The start and the end of the latest `CommandComplete`, if it is still in `bytes`.
+    /// The start and the end of the latest message that ends an `Execute`, if it is still in `bytes`.
     last_completion: Option<(usize, usize)>,
 }
 
@@ -111,7 +111,7 @@ impl Output {
         tail
     }
 
-    /// Removes the last message if it is a `CommandComplete`.
+    /// Removes the last message if it ends an `Execute`.
     pub fn remove_final_completion(&mut self) {
         if let Some((start, _)) = self.last_completion.take().filter(|(_, end)| *end == self.bytes.len()) {
             self.bytes.truncate(start);
@@ -125,7 +125,11 @@ impl Output {
 
     /// Appends a message without a body.
     pub fn write_signal(&mut self, signal: Signal) {
+        let start = self.bytes.len();
         self.bytes.extend_from_slice(&[signal as u8, 0, 0, 0, 4]);
+        if matches!(signal, Signal::EmptyQuery | Signal::PortalSuspended) {
+            self.last_completion = Some((start, self.bytes.len()));
+        }
     }
 
     /// Appends `ReadyForQuery`.

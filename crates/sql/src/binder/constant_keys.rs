@@ -5,10 +5,11 @@
 //! `ROLLUP (upper('a'))`. It does not fold a call that is `STABLE`. A bound expression has lost some of those, so the binder
 //! counts them.
 
-use tidemark_expr::{Function, ScalarExpr};
+use tidemark_expr::{Function, Resolution, ScalarExpr};
 use tidemark_repr::{Datum, ScalarType, SqlError};
 
-use super::Binder;
+use super::{Binder, Typed};
+use crate::ast::Expr;
 
 /// The built-in functions of which PostgreSQL declares every overload `STABLE`.
 const STABLE_FUNCTIONS: &[&str] = &[
@@ -110,15 +111,68 @@ fn is_stable_function(function: &Function, argument_types: &[ScalarType]) -> boo
     }
 }
 
+/// Returns whether `left` and `right`, which have the same bound value, differ at most in the qualifiers of columns.
+pub(super) fn are_equal_without_qualifiers(left: &Expr, right: &Expr) -> bool {
+    let are_equal = are_equal_without_qualifiers;
+    let are_all_equal = |left: &[Expr], right: &[Expr]| {
+        left.len() == right.len() && left.iter().zip(right).all(|(left, right)| are_equal(left, right))
+    };
+    let are_options_equal = |left: &Option<Box<Expr>>, right: &Option<Box<Expr>>| match (left, right) {
+        (Some(left), Some(right)) => are_equal(left, right),
+        _ => left == right,
+    };
+    match (left, right) {
+        (Expr::Column { .. }, Expr::Column { .. }) => true,
+        (Expr::And(left), Expr::And(right)) | (Expr::Or(left), Expr::Or(right)) => are_all_equal(left, right),
+        (Expr::Function(left), Expr::Function(right)) => {
+            left.name == right.name && are_all_equal(&left.arguments, &right.arguments)
+        }
+        (Expr::Not(left), Expr::Not(right))
+        | (Expr::Prefix { operand: left, .. }, Expr::Prefix { operand: right, .. })
+        | (Expr::IsNull { operand: left, .. }, Expr::IsNull { operand: right, .. }) => are_equal(left, right),
+        (Expr::Cast { operand, target }, Expr::Cast { operand: other, target: other_target }) => {
+            target == other_target && are_equal(operand, other)
+        }
+        (Expr::Binary { left, right, .. }, Expr::Binary { left: other_left, right: other_right, .. }) => {
+            are_equal(left, other_left) && are_equal(right, other_right)
+        }
+        (Expr::InList { operand, list }, Expr::InList { operand: other, list: other_list }) => {
+            are_equal(operand, other) && are_all_equal(list, other_list)
+        }
+        (
+            Expr::Case { operand, branches, otherwise },
+            Expr::Case { operand: other_operand, branches: other_branches, otherwise: other_otherwise },
+        ) => {
+            let mut pairs = branches.iter().zip(other_branches);
+            are_options_equal(operand, other_operand)
+                && are_options_equal(otherwise, other_otherwise)
+                && branches.len() == other_branches.len()
+                && pairs.all(|(left, right)| are_equal(&left.0, &right.0) && are_equal(&left.1, &right.1))
+        }
+        _ => left == right,
+    }
+}
+
 impl Binder<'_> {
-    /// Counts the conversion of `from` to `to` if it is stable and can be part of a key of grouping sets.
-    pub(super) fn count_stable_cast(&mut self, from: ScalarType, to: ScalarType) {
-        self.stable_call_count += usize::from(self.is_compared_with_set_keys() && is_stable_cast(from, to));
+    /// Counts a stable call of `operands` if they are constants. Any other call is folded in neither system.
+    pub(super) fn count_stable_operands<'t>(&mut self, operands: impl IntoIterator<Item = &'t Typed>) {
+        let is_constant =
+            |operand: &Typed| KeyFolding::classify_key(&operand.expression, false) != KeyFolding::Variable;
+        self.stable_call_count +=
+            usize::from(self.is_compared_with_set_keys() && operands.into_iter().all(is_constant));
     }
 
-    /// Likewise counts a call of `function`.
-    pub(super) fn count_stable_call(&mut self, function: &Function, argument_types: &[ScalarType]) {
-        self.stable_call_count +=
-            usize::from(self.is_compared_with_set_keys() && is_stable_function(function, argument_types));
+    /// Counts the conversion of `value` to `target` if it is stable.
+    pub(super) fn count_stable_cast(&mut self, value: &Typed, target: ScalarType) {
+        if self.is_compared_with_set_keys() && is_stable_cast(value.scalar_type, target) {
+            self.count_stable_operands([value]);
+        }
+    }
+
+    /// Likewise counts a call of `resolution` with `arguments`.
+    pub(super) fn count_stable_call(&mut self, resolution: &Resolution, arguments: &[Typed]) {
+        if self.is_compared_with_set_keys() && is_stable_function(&resolution.function, &resolution.argument_types) {
+            self.count_stable_operands(arguments);
+        }
     }
 }

@@ -159,7 +159,7 @@ impl Binder<'_> {
         for (argument, target) in arguments.iter_mut().zip(&resolution.argument_types) {
             self.mark_integer_cast(argument, *target);
         }
-        self.count_stable_call(&resolution.function, &resolution.argument_types);
+        self.count_stable_call(&resolution, &arguments);
         let ignores_lower_bound = match &resolution.function {
             Function::Builtin(builtin) => {
                 builtin.get_name() == "array_slice" || resolution.result_type.get_element_type().is_none()

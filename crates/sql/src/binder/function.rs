@@ -54,11 +54,11 @@ impl Binder<'_> {
 
     pub(super) fn apply_function(&mut self, name: &str, mut arguments: Vec<Typed>) -> SqlResult<Typed> {
         if let Some(value) = self.apply_session_function(name, &arguments)? {
-            self.stable_call_count += 1;
+            self.count_stable_operands([&value]);
             return Ok(value);
         }
         if let Some(value) = self.apply_catalog_function(name, &arguments)? {
-            self.stable_call_count += 1;
+            self.count_stable_operands([&value]);
             return Ok(value);
         }
         if name == "coalesce" && !arguments.is_empty() {

@@ -119,8 +119,11 @@ impl Binder<'_> {
         }
     }
 
-    /// Binds a key of a window. Unlike a part of an expression, a literal reads an equal key of grouping sets.
+    /// Binds a key of a window. Unlike a part of an expression, a literal or a subquery reads an equal key of grouping sets.
     pub(super) fn bind_window_key(&mut self, expression: &Expr) -> SqlResult<ScalarExpr> {
+        if let Some(key) = self.find_subquery_key(expression) {
+            return Ok(key.column.expression.clone());
+        }
         let mut value = self.bind_expression(expression)?;
         if value.expression.as_literal().is_none() {
             return Ok(value.expression);

@@ -291,7 +291,7 @@ impl<'a> Binder<'a> {
         if value.scalar_type == ScalarType::Int2Vector && matches!(target, ScalarType::Array(_)) {
             value.expression = self.refuse_lower_bound(value.expression)?;
         }
-        self.count_stable_cast(value.scalar_type, target);
+        self.count_stable_cast(&value, target);
         let literal_zone = self.stored.literal_zone.or(self.context.literal_time_zone);
         let literal_zone = literal_zone.filter(|_| value.scalar_type == ScalarType::Unknown);
         match self.cast_object_name(&value, target, context)? {

@@ -5,7 +5,7 @@ use tidemark_catalog::{RowOrder, check_column_count};
 use tidemark_expr::{ColumnOrder, ScalarExpr};
 use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
-use super::constant_keys::{KeyFolding, build_constant_key_error};
+use super::constant_keys::{KeyFolding, are_equal_without_qualifiers, build_constant_key_error};
 use super::expression::derive_column_name;
 use super::grouping::{Grouping, SetKey, are_equal_without_marks};
 use super::order::convert_to_positions;
@@ -87,12 +87,16 @@ impl Projection<'_> {
         }
         let is_key =
             |output: &Computed<'_>| output.value == Typed::new(ScalarExpr::Column(key.id), key.value.scalar_type);
-        let is_target = |output: &Computed<'_>| is_key(output) && output.source == key.source;
+        let has_key_syntax = |output: &Computed<'_>| match (&output.source, &key.source) {
+            (Source::Syntax(left), Source::Syntax(right)) => are_equal_without_qualifiers(left, right),
+            (left, right) => left == right,
+        };
+        let is_target = |output: &Computed<'_>| is_key(output) && has_key_syntax(output);
         let key_index = key.only_target.or_else(|| self.computed.iter().position(is_target));
         let key_index = key_index.or_else(|| self.computed.iter().position(is_key));
         // Another spelling can differ by a cast that has no node here.
         let first_equal = self.computed.iter().find(|output| is_key(output) || output.value == key.value);
-        let is_same_syntax = key.is_target_reference || first_equal.is_none_or(|output| output.source == key.source);
+        let is_same_syntax = key.is_target_reference || first_equal.is_none_or(has_key_syntax);
         let scalars = self.list_folded_scalars(key.id, key_index);
         let KeyFolding::Constant(constant) = &key.folding else {
             return is_same_syntax && scalars.iter().all(|scalar| !scalar.list_columns().contains(&key.id));

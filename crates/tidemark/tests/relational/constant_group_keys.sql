@@ -13,6 +13,10 @@ SELECT count(*) OVER (PARTITION BY 1 + 1) a, count(1 + 1) OVER () b FROM t GROUP
 SELECT count(*) OVER (PARTITION BY 'a'::text) FROM t GROUP BY ROLLUP ('a'::text);
 SELECT 1 a, 1 b, count(*) OVER (PARTITION BY 1) c FROM t GROUP BY ROLLUP (b);
 SELECT ('a' || 1) IS NULL FROM t GROUP BY ROLLUP ('a' || 1);
+SELECT CASE WHEN 'a' = 'b' THEN upper(t.x) ELSE 'all' END, count(*) FROM t GROUP BY ROLLUP (CASE WHEN 'a' = 'b' THEN upper(x) ELSE 'all' END);
+SELECT coalesce('a', to_char(n, '9')) IS NULL FROM t GROUP BY ROLLUP (coalesce('a', to_char(n, '9')));
+SELECT count(*), sum(count(*)) OVER (PARTITION BY (SELECT min(x) FROM t)) FROM t GROUP BY ROLLUP ((SELECT min(x) FROM t));
+SELECT count(*), rank() OVER (ORDER BY (SELECT x FROM t WHERE n = o.n)) FROM t o GROUP BY ROLLUP ((SELECT x FROM t WHERE n = o.n));
 -- PostgreSQL does not fold these keys.
 SELECT concat('a') IS NULL FROM t GROUP BY ROLLUP (concat('a'));
 SELECT convert_to('a', 'UTF8') IS NULL FROM t GROUP BY ROLLUP (convert_to('a', 'UTF8'));
