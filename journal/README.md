@@ -420,6 +420,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1210: a table that is dropped right after a bulk write stays on a follower's disk](bugs/C1210-table-dropped-during-bulk-write-stays-on-disk.md)
 - [C1220: `pg_dump --quote-all-identifiers` fails](bugs/C1220-dump-with-quoted-identifiers-fails.md)
 - [C1221: a backup of a nearly full worker takes minutes](bugs/C1221-backup-of-full-worker-takes-minutes.md)
+- [C1230: the fix of W92 refuses rollups that were right](bugs/C1230-qualified-constant-key-is-refused.md)
+- [C1232: a pipeline that ends with an empty statement gets its conflict in response to Sync](bugs/C1232-empty-statement-defers-conflict.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -710,6 +712,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1130: a source that is a synchronous standby overwrites rows after a key is extended](bugs/W1130-synchronous-standby-skips-catalog-check.md)
 - [W1142: after a widened column, the readers of a materialized `sum` have other rows in a loaded dump](bugs/W1142-dump-changes-readers-of-widened-sum.md)
 - [W1143: a dump omits the offsets of two `timestamptz` literals that only change the plan together](bugs/W1143-dump-omits-offsets-of-folded-literals.md)
+- [W1231: a window key that repeats a subquery key of grouping sets is not NULL in the total](bugs/W1231-window-ignores-subquery-key.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
