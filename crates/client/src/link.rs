@@ -50,6 +50,8 @@ pub(crate) struct Link<R: Route> {
     is_closed: AtomicBool,
     /// Set by a failure or a penalty, and cleared by a handshake or a response.
     is_unresponsive: AtomicBool,
+    is_tunneled: AtomicBool,
+    has_connected: AtomicBool,
     /// Milliseconds after `created_at`; zero if there is no penalty.
     penalty_end_ms: AtomicU64,
     response_count: AtomicU64,
@@ -84,6 +86,11 @@ impl<R: Route> Link<R> {
         }
     }
 
+    /// Returns the node and its incarnation, if the link has been connected, so that requests may have reached that process.
+    pub fn get_connected_process(&self) -> Option<(NodeId, u64)> {
+        self.has_connected.load(Ordering::Relaxed).then_some((self.node, self.incarnation))
+    }
+
     /// Returns a number that changes whenever a response arrives.
     pub fn get_response_count(&self) -> u64 {
         self.response_count.load(Ordering::Relaxed)
@@ -116,6 +123,8 @@ impl<R: Route> Link<R> {
 
     async fn receive_responses(&self, network: Network, address: String, service: Service) -> Result<(), RpcError> {
         let (sender, mut receiver) = network.connect::<R::Request, R::Response>(&address, service).await?;
+        self.is_tunneled.store(network.is_unreachable(&address), Ordering::Relaxed);
+        self.has_connected.store(true, Ordering::Relaxed);
         drop(network);
         {
             let mut transport = self.transport.write();
@@ -155,6 +164,7 @@ pub(crate) struct ReplicaRank {
     /// How far the replica is known to be from completing the timestamp.
     lag_ms: u64,
     is_suspect: bool,
+    is_tunneled: bool,
     /// A retiring replica stops receiving entries once its replacement is a voter.
     is_retiring: bool,
     is_in_other_lane: bool,
@@ -164,7 +174,7 @@ pub(crate) struct ReplicaRank {
 
 impl ReplicaRank {
     fn is_healthy(&self) -> bool {
-        !self.is_down && self.lag_ms == 0 && !self.is_suspect
+        !self.is_down && self.lag_ms == 0 && !self.is_suspect && !self.is_tunneled
     }
 
     /// Returns whether the replica is healthy and in another lane than `best`.
@@ -234,6 +244,8 @@ impl<R: Route> LinkPool<R> {
             routes: Mutex::new(Some(HashMap::default())),
             is_closed: AtomicBool::new(false),
             is_unresponsive: AtomicBool::new(has_failed),
+            is_tunneled: AtomicBool::new(false),
+            has_connected: AtomicBool::new(false),
             penalty_end_ms: AtomicU64::new(0),
             response_count: AtomicU64::new(0),
         });
@@ -261,10 +273,12 @@ impl<R: Route> LinkPool<R> {
         let offset = group as usize + self.node_id.0 as usize;
         metadata.list_readable_replicas(partition).enumerate().map(move |(position, node)| {
             let upper = summary.get_lagging_upper(partition, node).unwrap_or(Timestamp::MAX);
+            let link = self.get_link(metadata, node);
             let rank = ReplicaRank {
                 is_down: is_node_down(metadata, node),
                 lag_ms: timestamp.saturating_add(1).saturating_sub(upper),
-                is_suspect: self.get_link(metadata, node).is_none_or(|link| link.is_suspect()),
+                is_suspect: link.as_ref().is_none_or(|link| link.is_suspect()),
+                is_tunneled: link.is_some_and(|link| link.is_tunneled.load(Ordering::Relaxed)),
                 is_retiring: position >= replicas.len(),
                 is_in_other_lane: lane.is_some() && metadata.get_lane(node) != *lane,
                 rotation: (position + offset) % replicas.len(),

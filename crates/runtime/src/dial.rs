@@ -20,21 +20,29 @@ pub(crate) async fn connect_to_any(
     addresses: impl IntoIterator<Item = SocketAddr>,
     own_ip: IpAddr,
 ) -> anyhow::Result<TcpStream> {
-    let mut addresses = addresses.into_iter().peekable();
-    let mut attempts = FuturesUnordered::new();
+    let connect = |address| async move {
+        connect_to_address(address, own_ip).await.map_err(|error| anyhow::anyhow!("{error} at {address}"))
+    };
+    run_staggered_attempts(addresses.into_iter().map(connect).collect()).await
+}
+
+/// Starts each of `attempts` when an earlier one has failed or after [`ATTEMPT_DELAY`], and returns the first success.
+pub(crate) async fn run_staggered_attempts<T>(
+    attempts: Vec<impl Future<Output = anyhow::Result<T>>>,
+) -> anyhow::Result<T> {
+    let mut attempts = attempts.into_iter();
+    let mut running = FuturesUnordered::new();
     let mut failures = Vec::new();
     loop {
-        if let Some(address) = addresses.next() {
-            attempts.push(async move { (address, connect_to_address(address, own_ip).await) });
-        }
+        running.extend(attempts.next());
         tokio::select! {
-            attempt = attempts.next() => match attempt {
-                Some((_, Ok(stream))) => return Ok(stream),
-                Some((address, Err(error))) => failures.push(format!("{error} at {address}")),
+            result = running.next() => match result {
+                Some(Ok(output)) => return Ok(output),
+                Some(Err(error)) => failures.push(format!("{error:#}")),
                 None if failures.is_empty() => anyhow::bail!("the host has no address"),
                 None => anyhow::bail!(failures.join(", ")),
             },
-            () = tokio::time::sleep(ATTEMPT_DELAY), if addresses.peek().is_some() => {}
+            () = tokio::time::sleep(ATTEMPT_DELAY), if attempts.len() > 0 => {}
         }
     }
 }

@@ -79,10 +79,13 @@ pub struct WriteClient {
 impl WriteClient {
     /// Creates a client without connecting, and starts its background task on the current runtime.
     pub fn new(network: Network, control: ControlClient) -> Self {
-        let create_workers = || Workers { control: control.clone(), pool: RpcPool::new(&network, Service::Write) };
+        let create_workers =
+            |network: &Network| Workers { control: control.clone(), pool: RpcPool::new(network, Service::Write) };
         let routes = Arc::default();
-        tidemark_runtime::spawn(report_round_trips(create_workers(), Arc::downgrade(&routes)));
-        Self { workers: Arc::new(create_workers()), routes }
+        // A leader that all frontends reach directly is better than a tunnel.
+        let probed_workers = create_workers(&network.clone_without_tunnels());
+        tidemark_runtime::spawn(report_round_trips(probed_workers, Arc::downgrade(&routes)));
+        Self { workers: Arc::new(create_workers(&network)), routes }
     }
 
     /// Commits `request` atomically and durably, and returns its timestamp. The caller must wait until

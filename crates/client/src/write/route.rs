@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use tidemark_protocol::write::{Submission, SubmissionKind, WriteOperation, WriteRequest, WriteResponse};
 use tidemark_repr::{LogId, NodeId, Timestamp};
 use tidemark_runtime::timing::{CALL_TIMEOUT, RETRY_INTERVAL};
-use tidemark_runtime::{RpcError, RpcPool};
+use tidemark_runtime::{RpcClient, RpcError, RpcPool};
 use tidemark_timeline::TransactionId;
 use tokio::sync::{Notify, watch};
 use tokio::task::AbortHandle;
@@ -24,8 +24,12 @@ pub(super) struct Workers {
 
 impl Workers {
     pub async fn call_node(&self, node: NodeId, request: WriteRequest) -> Result<WriteResponse, RpcError> {
-        let client = self.control.get_metadata().get_node(node).map(|node| self.pool.get_client(&node.address));
+        let client = self.find_client(node);
         client.ok_or_else(|| RpcError::NotSent(format!("node {node} is not registered")))?.call(request).await
+    }
+
+    fn find_client(&self, node: NodeId) -> Option<Arc<RpcClient<WriteRequest, WriteResponse>>> {
+        self.control.get_metadata().get_node(node).map(|node| self.pool.get_client(&node.address))
     }
 }
 
@@ -206,6 +210,10 @@ impl RouteState {
     }
 
     async fn probe_node(self: Arc<Self>, node: NodeId) {
+        // In a queue of probes, each would start its dial just before its timeout, and none would complete a slow handshake.
+        if self.workers.find_client(node).is_some_and(|client| client.is_connecting()) {
+            return;
+        }
         if let Ok(WriteResponse::Leading(term)) = self.call_node(node, WriteOperation::GetLeadingTerm).await {
             self.leader.send_if_modified(|current| {
                 let is_newer = current.is_none_or(|current| current.term < term);

@@ -12,6 +12,7 @@ mod receiver;
 mod request;
 mod sender;
 mod tls;
+mod tunnel;
 mod turns;
 mod version;
 
@@ -90,6 +91,8 @@ pub enum Service {
     PagedPeek,
     /// The memory that an ingest worker sets aside for the writes that another one admits.
     MemoryGrant,
+    /// A connection to a service of another node, which the dialer cannot reach directly.
+    Tunnel,
 }
 
 /// A failure of a connection or of a request.

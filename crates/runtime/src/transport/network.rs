@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
@@ -15,6 +16,7 @@ use tokio::time::Instant;
 
 use super::handshake::{Admission, Answer, Endpoint, format_results_version};
 use super::sender::Outbox;
+use super::tunnel::{TunnelPeers, UnreachableAddresses};
 use super::{Message, NodeCredentials, Receiver, RpcError, Sender, Service};
 use crate::DeploymentIdentity;
 use crate::net::{ReadHalf, TcpListener, TcpStream, WriteHalf, split_stream};
@@ -68,9 +70,9 @@ impl NetworkConfig {
 }
 
 /// A socket after the TLS handshake, if there is one.
-struct Socket {
-    reader: ReadHalf,
-    writer: WriteHalf,
+pub(super) struct Socket {
+    pub reader: ReadHalf,
+    pub writer: WriteHalf,
 }
 
 impl Socket {
@@ -84,16 +86,21 @@ impl Socket {
         Self { reader, writer }
     }
 
-    async fn write_handshake(&mut self, body: &[u8]) -> anyhow::Result<()> {
+    pub async fn write_handshake(&mut self, body: &[u8]) -> anyhow::Result<()> {
         let length = u16::try_from(body.len())?.to_be_bytes();
         self.writer.write_all(&[&length[..], body].concat()).await?;
         Ok(self.writer.flush().await?)
     }
 
-    async fn read_handshake(&mut self) -> anyhow::Result<Vec<u8>> {
+    pub async fn read_handshake(&mut self) -> anyhow::Result<Vec<u8>> {
         let mut body = vec![0; self.reader.read_u16().await?.into()];
         self.reader.read_exact(&mut body).await?;
         Ok(body)
+    }
+
+    pub async fn exchange_hello(&mut self, endpoint: Endpoint, service: Service) -> anyhow::Result<Answer> {
+        self.write_handshake(&endpoint.encode_hello(service)?).await?;
+        Ok(postcard::from_bytes(&self.read_handshake().await?)?)
     }
 
     fn into_connection<Out: Message, In: Message>(self, service: Service, version: u32) -> Connection<Out, In> {
@@ -121,7 +128,7 @@ pub struct KnownEpochs {
     pub refuses_others: bool,
 }
 
-struct NetworkState {
+pub(super) struct NetworkState {
     config: NetworkConfig,
     address: String,
     identity: OnceLock<DeploymentIdentity>,
@@ -130,6 +137,8 @@ struct NetworkState {
     services: Mutex<HashMap<u32, mpsc::Sender<AdmittedSocket>>>,
     refusal_logged_at: Mutex<Option<Instant>>,
     accept_task: AbortHandle,
+    pub tunnel_peers: OnceLock<TunnelPeers>,
+    pub unreachable_addresses: UnreachableAddresses,
 }
 
 impl Drop for NetworkState {
@@ -140,7 +149,10 @@ impl Drop for NetworkState {
 
 /// A node's port. It closes when the last clone is dropped.
 #[derive(Clone)]
-pub struct Network(Arc<NetworkState>);
+pub struct Network {
+    pub(super) state: Arc<NetworkState>,
+    pub(super) uses_tunnels: bool,
+}
 
 impl Network {
     /// Binds the port and starts accepting connections.
@@ -149,7 +161,7 @@ impl Network {
             TcpListener::bind(config.listen_address, ACCEPT_BACKLOG as u32, |socket| socket.set_nodelay(true));
         let listener = listener.with_context(|| format!("cannot listen on {}", config.listen_address))?;
         let bound_address = listener.local_addr()?.to_string();
-        Ok(Self(Arc::new_cyclic(|state| NetworkState {
+        let state = Arc::new_cyclic(|state| NetworkState {
             address: config.advertised_address.clone().unwrap_or(bound_address),
             config,
             identity: OnceLock::new(),
@@ -157,36 +169,48 @@ impl Network {
             services: Mutex::default(),
             refusal_logged_at: Mutex::default(),
             accept_task: crate::spawn(accept_connections(listener, state.clone())).abort_handle(),
-        })))
+            tunnel_peers: OnceLock::new(),
+            unreachable_addresses: UnreachableAddresses::default(),
+        });
+        Ok(Self { state, uses_tunnels: true })
+    }
+
+    /// Returns a handle to the same port that opens only direct connections. See [`Network::serve_tunnels`].
+    pub fn clone_without_tunnels(&self) -> Self {
+        Self { state: self.state.clone(), uses_tunnels: false }
     }
 
     /// Returns the `host:port` that peers dial.
     pub fn get_address(&self) -> &str {
-        &self.0.address
+        &self.state.address
     }
 
     /// From now on refuses connections from and to the nodes of a deployment other than `identity`.
     pub fn set_deployment_identity(&self, identity: DeploymentIdentity) {
-        let current = *self.0.identity.get_or_init(|| identity);
+        let current = *self.state.identity.get_or_init(|| identity);
         assert_eq!(current, identity, "a process belongs to one deployment");
     }
 
     /// Sets the epochs that later handshakes send and check.
     pub fn set_epochs(&self, known_epochs: KnownEpochs) {
-        self.0.known_epochs.send_replace(known_epochs);
+        self.state.known_epochs.send_replace(known_epochs);
     }
 
     /// Starts serving `service`, replacing an earlier listener. Until then, and after the listener is
     /// dropped, connections to it are refused.
     pub fn listen<Out: Message, In: Message>(&self, service: Service) -> Listener<Out, In> {
+        Listener { service, sockets: self.listen_for_sockets(service), message_types: PhantomData }
+    }
+
+    pub(super) fn listen_for_sockets(&self, service: Service) -> mpsc::Receiver<AdmittedSocket> {
         let (sender, sockets) = mpsc::channel(ACCEPT_BACKLOG);
-        self.0.services.lock().insert(service as u32, sender);
-        Listener { service, sockets, message_types: PhantomData }
+        self.state.services.lock().insert(service as u32, sender);
+        sockets
     }
 
     /// Returns the name of this node.
     pub fn get_name(&self) -> &str {
-        &self.0.config.name
+        &self.state.config.name
     }
 
     /// Opens a connection to `service` at `address`, within 2 s.
@@ -196,16 +220,39 @@ impl Network {
         service: Service,
     ) -> Result<Connection<Out, In>, RpcError> {
         match tokio::time::timeout(CALL_TIMEOUT, self.dial(address, service)).await {
-            Ok(Ok((socket, version))) => Ok(socket.into_connection(service, version)),
+            Ok(Ok(connection)) => Ok(connection),
             Ok(Err(error)) => Err(RpcError::NotSent(format!("{address}: {error:#}"))),
             Err(_) => Err(RpcError::NotSent(format!("{address}: no handshake within {CALL_TIMEOUT:?}"))),
         }
     }
 
-    async fn dial(&self, address: &str, service: Service) -> anyhow::Result<AdmittedSocket> {
-        let config = &self.0.config;
+    async fn dial<Out: Message, In: Message>(
+        &self,
+        address: &str,
+        service: Service,
+    ) -> anyhow::Result<Connection<Out, In>> {
+        let (socket, answer, is_tunneled) = if self.uses_tunnels && service.is_tunneled() {
+            self.send_hello_with_tunnels(address, service).boxed().await?
+        } else {
+            self.send_hello(address, service).await.map(|(socket, answer)| (socket, answer, false))?
+        };
+        let (sender, receiver) = socket.into_connection(service, self.check_answer(address, service, answer)?);
+        if is_tunneled {
+            self.close_when_reachable(address, service, receiver.get_outbox());
+        }
+        Ok((sender, receiver))
+    }
+
+    pub(super) async fn send_hello(&self, address: &str, service: Service) -> anyhow::Result<(Socket, Answer)> {
+        let mut socket = self.open_socket(address).await?;
+        let answer = socket.exchange_hello(self.state.build_endpoint(), service).await?;
+        Ok((socket, answer))
+    }
+
+    pub(super) async fn open_socket(&self, address: &str) -> anyhow::Result<Socket> {
+        let config = &self.state.config;
         let stream = TcpStream::connect(address, config.listen_address.ip()).await?;
-        let mut socket = match &config.credentials {
+        Ok(match &config.credentials {
             Some(credentials) => {
                 let server_name = NodeCredentials::SERVER_NAME.try_into()?;
                 Socket::from_tls(credentials.connector.connect(server_name, stream).await?)
@@ -214,16 +261,19 @@ impl Network {
                 stream
                     .check_listener_user(config.trusted_users)
                     .context("without --certificates-dir, this process dials only its own Unix user and root; run a command as the nodes' user, or as root with their --data-dir")
-                    .inspect_err(|error| self.0.log_refusal(address, &format!("{error:#}")))?;
+                    .inspect_err(|error| self.state.log_refusal(address, &format!("{error:#}")))?;
                 Socket::from_tcp(stream)
             }
-        };
-        socket.write_handshake(&self.0.build_endpoint().encode_hello(service)?).await?;
-        match postcard::from_bytes::<Answer>(&socket.read_handshake().await?)? {
-            Ok(Admission::Accepted { version }) => Ok((socket, version)),
+        })
+    }
+
+    /// Returns the protocol version if the peer at `address` has accepted the connection.
+    pub(super) fn check_answer(&self, address: &str, service: Service, answer: Answer) -> anyhow::Result<u32> {
+        match answer {
+            Ok(Admission::Accepted { version }) => Ok(version),
             Ok(Admission::ServiceUnavailable) => bail!("the node does not serve {service:?} now"),
             Err(reason) => {
-                self.0.log_refusal(address, &reason);
+                self.state.log_refusal(address, &reason);
                 bail!(reason)
             }
         }
@@ -231,7 +281,7 @@ impl Network {
 }
 
 impl NetworkState {
-    fn build_endpoint(&self) -> Endpoint {
+    pub fn build_endpoint(&self) -> Endpoint {
         Endpoint {
             versions: super::VersionRange::get_own(),
             name: self.config.name.clone(),

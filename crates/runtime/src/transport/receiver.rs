@@ -64,6 +64,10 @@ impl<T: DeserializeOwned> Receiver<T> {
         }
     }
 
+    pub(super) fn get_outbox(&self) -> &Arc<Outbox> {
+        &self.outbox
+    }
+
     /// Waits for the next message. Cancel safe. An error is final and closes the sending half too.
     pub async fn receive(&mut self) -> Result<T, RpcError> {
         loop {

@@ -81,6 +81,11 @@ impl<Request: Message, Response: Message> RpcClient<Request, Response> {
         self.channel.lock().take();
     }
 
+    /// Returns whether a call is opening the connection. Further calls wait for it, and dial again in turn if it fails.
+    pub fn is_connecting(&self) -> bool {
+        self.connect_lock.try_lock().is_err()
+    }
+
     fn get_open_channel(&self) -> Option<Arc<Channel<Request, Response>>> {
         self.channel.lock().clone().filter(|channel| !channel.sender.is_closed())
     }

@@ -133,3 +133,22 @@ async fn handshakes_past_the_limit_are_refused_until_others_end() {
         assert!(attempt_count < 10_000, "the port stays closed");
     }
 }
+
+#[tokio::test]
+async fn a_tunnel_leads_only_to_listed_peers_and_services_and_keeps_the_admission() {
+    let (dialer, third_node) = (bind_network("a", "d").await, bind_network("b", "d").await);
+    let (peer, foreign_peer) = (bind_network("c", "d").await, bind_network("e", "other").await);
+    let unlisted = bind_network("f", "d").await;
+    let addresses = [&peer, &foreign_peer].map(|network| network.get_address().to_owned());
+    tokio::spawn(third_node.serve_tunnels(move || addresses.to_vec()));
+    let _listeners = [(&peer, Service::Stream), (&peer, Service::Admin), (&unlisted, Service::Stream)]
+        .map(|(network, service)| network.listen::<(), ()>(service));
+    let send_hello = async |target: &Network, service| {
+        let result = dialer.send_hello_through_tunnel(third_node.get_address(), target.get_address(), service).await;
+        result.map(|(_, answer)| answer)
+    };
+    assert!(matches!(send_hello(&peer, Service::Stream).await, Ok(Ok(handshake::Admission::Accepted { .. }))));
+    assert!(matches!(send_hello(&foreign_peer, Service::Stream).await, Ok(Err(reason)) if reason.contains("other")));
+    assert!(send_hello(&peer, Service::Admin).await.is_err());
+    assert!(send_hello(&unlisted, Service::Stream).await.is_err());
+}

@@ -203,6 +203,7 @@ impl BoundNode {
         let run_until_superseded = async {
             let context = self.register_process(control.clone(), identity, coordinator_index).await?;
             is_registered.store(true, Ordering::Relaxed);
+            start_tunnels(role, &context);
             let is_fenced = !tidemark_repr::planted::is_active("unchecked-incarnation");
             let registered = context.control.clone();
             let result = tokio::select! {
@@ -289,6 +290,19 @@ impl BoundNode {
             control,
         })
     }
+}
+
+/// Makes a worker or a frontend use and serve tunnels. Rows would delay the cuts of a coordinator.
+fn start_tunnels(role: Role, context: &NodeContext) {
+    if role == Role::Coordinator {
+        return;
+    }
+    let (metadata, own_id) = (context.control.watch_metadata(), context.control.get_node_id());
+    tidemark_runtime::spawn(context.network.serve_tunnels(move || {
+        let nodes = metadata.borrow().nodes.clone();
+        let peers = nodes.values().filter(|node| node.id != own_id && node.role != Role::Coordinator);
+        peers.filter(|node| node.status == NodeStatus::Up).map(|node| node.address.clone()).collect()
+    }));
 }
 
 /// Waits until the coordinator `index` is a member. Before that it does not register, because it could never be removed.

@@ -12,6 +12,7 @@ mod foreign_directories;
 mod last_history_copies;
 mod old_directories;
 mod outage_time;
+mod partial_partitions;
 mod power_loss;
 mod proxy;
 #[cfg(target_os = "linux")]
