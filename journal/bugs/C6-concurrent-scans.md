@@ -15,12 +15,14 @@ that it fails with 53200. A peek fails with 53000 once five connections were los
 **Rejected.** One budget of bytes either deadlocks, with every scan waiting for more, or fails scans that would fit one after another. One class
 of slots makes a read of 1 MB wait for those of 500 MB. Counting every lost connection fails reads that only wait for a worker to return.
 
-**Still open.** Scans below 128 KiB are limited only by `--max-parked-peeks`. A scan that is slow keeps its slots, so two of them above 64 MiB delay
-the others of that size until they end or are cancelled. A peek that kills its worker before the first report is still resent.
+**Limits.** Scans below 128 KiB are limited only by `--max-parked-peeks`. A scan that is slow keeps its slots, so two of them above 64 MiB delay
+the others of that size until they end or are cancelled.
 
 **Cost.** Large scans use at most four or two cores of a worker, including the partitions of one query.
 
 **Tests.** `memory::sessions::concurrent_large_aggregations_take_turns_on_their_worker` in `resource_limits`, and
 `resends::answers_above_the_limit_of_a_connection_wait_for_their_client` and `a_scan_that_keeps_losing_its_worker_fails` in the data plane's `protocols`.
 
-**No expected failure.** The read must kill its worker before the first report, and in every attempt. That needs a memory cap from the kernel, and the kill races with the report.
+**Second fix.** A peek that killed its worker before the first report was still resent without a limit. It now also fails once it has lost connections to ten different processes,
+whatever they have reported. Failed dials do not count, and repeated losses of one process count once, so a read that only waits outlasts resets and three restarts of each of three replicas.
+`an_unreported_scan_outlasts_lost_connections_but_not_endless_restarts` failed without it.

@@ -30,6 +30,9 @@ pub(super) const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(5),
 /// A peek fails once this many connections were lost while a worker ran it, because it may be what stops the workers.
 /// A rolling restart of three replicas and of a replacement interrupts it less often.
 pub(super) const MAX_INTERRUPTION_COUNT: u32 = 5;
+/// A worker can stop before its first report. So a peek also fails once it has lost this many processes, whatever they have
+/// reported. Each of three replicas can restart three times under a peek that only waits.
+const MAX_LOST_PROCESS_COUNT: usize = 10;
 
 /// Reads partitions wherever they are. Clones share the connections.
 #[derive(Clone)]
@@ -95,6 +98,8 @@ struct Retry {
     running_request_ids: SmallVec<[u64; 2]>,
     /// The number of such requests that have lost their connection.
     interruption_count: u32,
+    /// The nodes and their incarnations whose connection was lost after the peek was sent as a primary request.
+    lost_processes: Vec<(NodeId, u64)>,
 }
 
 /// Peeks in progress at one timestamp. Dropping the call cancels them.
@@ -243,8 +248,15 @@ impl PeekCall {
     }
 
     fn create_retries(&mut self, now: Instant) {
-        let (refusals, running_request_ids) = Default::default();
-        let retry = Retry { due_at: now, backoff: RETRY_BACKOFF, refusals, running_request_ids, interruption_count: 0 };
+        let (refusals, running_request_ids, interruption_count, lost_processes) = Default::default();
+        let retry = Retry {
+            due_at: now,
+            backoff: RETRY_BACKOFF,
+            refusals,
+            running_request_ids,
+            interruption_count,
+            lost_processes,
+        };
         self.retries = vec![retry; self.peeks.len()];
         for &index in self.requests.iter().filter(|request| request.is_primary).flat_map(|request| &request.indexes) {
             let hedge_delay = get_hedge_delay(&self.peeks[index as usize], &self.pace);
@@ -265,12 +277,15 @@ impl PeekCall {
             Event::Disconnected { request_id } => (request_id, None, Refusal::Unavailable),
         };
         let Some(request) = self.requests.iter_mut().find(|request| request.id == request_id) else { return };
+        let lost_process =
+            request.link.get_connected_process().filter(|_| request.is_primary && refused_index.is_none());
         request.indexes.retain(|index| {
             let is_refused = refused_index.is_none_or(|refused| refused == *index);
             if is_refused {
                 let retry = &mut self.retries[*index as usize];
                 retry.refusals.push((request.link.node, refusal.clone()));
                 retry.due_at = now;
+                retry.lost_processes.extend(lost_process.filter(|process| !retry.lost_processes.contains(process)));
                 if let Some(position) = retry.running_request_ids.iter().position(|id| *id == request_id) {
                     retry.running_request_ids.swap_remove(position);
                     retry.interruption_count += u32::from(refused_index.is_none());
@@ -284,9 +299,9 @@ impl PeekCall {
     /// Returns the replica to which the peek `index` should be sent now, and schedules its next retry.
     fn plan_retry(&mut self, routing: &Routing, index: u32, now: Instant) -> SqlResult<Option<NodeId>> {
         let (peek, retry) = (&self.peeks[index as usize], &self.retries[index as usize]);
-        if retry.interruption_count >= MAX_INTERRUPTION_COUNT {
-            let message =
-                format!("the connection to a worker was lost {MAX_INTERRUPTION_COUNT} times while it ran this read");
+        if retry.interruption_count >= MAX_INTERRUPTION_COUNT || retry.lost_processes.len() >= MAX_LOST_PROCESS_COUNT {
+            let loss_count = retry.lost_processes.len().max(retry.interruption_count as usize);
+            let message = format!("the connection to a worker was lost {loss_count} times while it ran this read");
             return Err(SqlError::new(SqlState::INSUFFICIENT_RESOURCES, message).with_hint(
                 "The read may exhaust the memory of the workers. Check why they stopped before you repeat it.",
             ));

@@ -32,6 +32,36 @@ async fn a_scan_that_keeps_losing_its_worker_fails() {
 }
 
 #[tokio::test]
+async fn an_unreported_scan_outlasts_lost_connections_but_not_endless_restarts() {
+    let deployment = Deployment::start().await;
+    let network = bind_network().await;
+    let mut listener = network.listen::<PeekResponse, PeekRequest>(Service::Scan);
+    deployment.register_node(1, network.get_address().to_owned());
+    let partition = deployment.create_view("a", &[1]);
+    let mut drop_connections = async |read_count: usize, is_restart: bool| {
+        let mut received_count = 0;
+        while received_count < read_count {
+            let (_sender, mut receiver) = listener.accept().await.unwrap();
+            received_count += usize::from(matches!(receiver.receive().await, Ok(PeekRequest::Read { .. })));
+            if is_restart {
+                deployment.register_node(1, network.get_address().to_owned());
+            }
+        }
+    };
+    let client = PeekClient::new(deployment.client_view.clone());
+    let mut call = client.peek_all(AS_OF, vec![build_peek(partition, Selection::All)]);
+    let mut result = std::pin::pin!(run_with_timeout(call.wait()));
+    tokio::select! {
+        result = &mut result => panic!("the scan has ended without a restart of its worker: {result:?}"),
+        () = drop_connections(15, false) => {}
+    }
+    tokio::select! {
+        result = result => assert_eq!(result.unwrap_err().state, SqlState::INSUFFICIENT_RESOURCES),
+        () = drop_connections(30, true) => panic!("the scan was sent to 30 processes"),
+    }
+}
+
+#[tokio::test]
 async fn answers_above_the_limit_of_a_connection_wait_for_their_client() {
     const ANSWER_COUNT: u64 = 30;
     const ROW_COUNT: i64 = 4000;
