@@ -9,11 +9,9 @@ load balancer, and was dropped. The `DELETE` committed when the link returned, a
 
 **Fix.** A signal goes to the frontend of its `pid` whatever its status. That includes `pg_cancel_backend` and `pg_terminate_backend`.
 
-**Open.** `pg_stat_activity` still omits the sessions of such a frontend. A dead frontend stays listed until it is drained, so asking it would
-add the timeout to every query of that view.
+**Second fix.** `pg_stat_activity` omitted the sessions of such a frontend too. A dead frontend stays listed until it is drained, so asking it would add the timeout to every query of
+that view. Each frontend now dials the peers that are down once per second, and a list omits only those that have not answered.
 
-**Cost.** A signal to a session of a dead frontend can take 750 ms.
+**Cost.** A signal to a session of a dead frontend can take 750 ms. Lists wait that long for up to 2 s more after its death.
 
-**Test.** `a_cancel_reaches_a_frontend_that_is_cut_off_from_the_coordinators` (fencing).
-
-**Expected failure.** `tests/known_issues/activity_omits_disconnected_frontend.py`. It blocks only the links between one frontend and the coordinators.
+**Test.** `a_cancel_reaches_a_frontend_that_is_cut_off_from_the_coordinators` (fencing). Its check of the list failed without the second fix.

@@ -3,10 +3,10 @@
 //! A process identifier names its frontend, so a cancel request that a load balancer sends to
 //! another frontend is forwarded.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -17,7 +17,7 @@ use tidemark_catalog::metadata::{Metadata, NodeStatus, PROCESS_ID_RANGE, Role};
 use tidemark_client::NodeContext;
 use tidemark_protocol::sessions::{Activity, PeerRequest, PeerResponse, SessionDescription, Signal, SignalAuthority};
 use tidemark_repr::{NodeId, SqlError, SqlResult, SqlState, planted};
-use tidemark_runtime::timing::STATUS_TIMEOUT;
+use tidemark_runtime::timing::{BACKGROUND_INTERVAL, STATUS_TIMEOUT};
 use tidemark_runtime::{RpcPool, Service, serve_requests};
 
 const EMPTY_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -108,6 +108,8 @@ pub struct SessionRegistry {
     range_start: Option<i32>,
     peers: RpcPool<PeerRequest, PeerResponse>,
     table: Mutex<SessionTable>,
+    /// The frontends that are down for the coordinators, and have not answered the last probe either.
+    dead_peers: Mutex<BTreeSet<NodeId>>,
 }
 
 impl SessionRegistry {
@@ -117,7 +119,9 @@ impl SessionRegistry {
         let peers = RpcPool::new(&node.network, Service::Frontend);
         // After a restart, clients terminate their lost sessions by identifier. Those must not name the new ones.
         let table = SessionTable { last_offset: rand::random_range(0..PROCESS_ID_RANGE), ..SessionTable::default() };
-        let registry = Arc::new(Self { node: node.clone(), range_start, peers, table: Mutex::new(table) });
+        let (table, dead_peers) = (Mutex::new(table), Mutex::default());
+        let registry = Arc::new(Self { node: node.clone(), range_start, peers, table, dead_peers });
+        tidemark_runtime::spawn(probe_down_peers(Arc::downgrade(&registry)));
         let served = registry.clone();
         let handler = move |request| std::future::ready(served.answer_request(request));
         let (server, control) = (serve_requests(&node.network, Service::Frontend, handler), node.control.clone());
@@ -207,8 +211,9 @@ impl SessionRegistry {
         let (metadata, own_id) = (self.node.control.get_metadata(), self.node.control.get_node_id());
         let mut calls = Vec::new();
         for peer in metadata.list_nodes(Role::Frontend) {
-            // A frontend that is down for the coordinators may still have sessions. Lists omit it, or each would wait for a dead one.
-            let is_called = peer.status == NodeStatus::Up || matches!(request, PeerRequest::Signal { .. });
+            // Each list would wait for the timeout of a dead frontend.
+            let is_dead = peer.status == NodeStatus::Down && self.dead_peers.lock().contains(&peer.id);
+            let is_called = !is_dead || matches!(request, PeerRequest::Signal { .. });
             if peer.id != own_id && is_called && is_selected(peer.id) {
                 let (client, request) = (self.peers.get_client(&peer.address), request.clone());
                 calls.push(tokio::time::timeout(STATUS_TIMEOUT, async move { client.call(request).await }));
@@ -240,6 +245,21 @@ impl SessionRegistry {
             start_us: handle.start_us,
             activity: handle.activity.lock().clone(),
         }
+    }
+}
+
+/// Updates `dead_peers` until `registry` is dropped. A frontend that is only cut off from the coordinators still has sessions.
+async fn probe_down_peers(registry: Weak<SessionRegistry>) {
+    while let Some(registry) = registry.upgrade() {
+        let (metadata, network) = (registry.node.control.get_metadata(), &registry.node.network);
+        let down_peers = metadata.list_nodes(Role::Frontend).filter(|peer| peer.status == NodeStatus::Down);
+        let probes = down_peers.map(|peer| {
+            let (id, connection) = (peer.id, network.connect::<(), ()>(&peer.address, Service::Frontend));
+            async move { (!matches!(tokio::time::timeout(STATUS_TIMEOUT, connection).await, Ok(Ok(_)))).then_some(id) }
+        });
+        let dead_peers = join_all(probes.collect::<Vec<_>>()).await.into_iter().flatten().collect();
+        *registry.dead_peers.lock() = dead_peers;
+        tokio::time::sleep(BACKGROUND_INTERVAL).await;
     }
 }
 

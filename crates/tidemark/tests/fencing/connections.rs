@@ -99,6 +99,8 @@ async fn a_cancel_reaches_a_frontend_that_is_cut_off_from_the_coordinators() {
     forwarder.refuse_connections();
     forwarder.close_open_connections();
     wait_until_rows(&operator, "SELECT status FROM tidemark.nodes WHERE name = 'frontend-1'", &["down"]).await;
+    let listed_pid = format!("SELECT pid FROM pg_stat_activity WHERE pid = {process_id}");
+    wait_until_rows(&operator, &listed_pid, &[&process_id]).await;
 
     let statement = tokio::spawn(async move { client.batch_execute("SELECT count(*) FROM items").await });
     wait_until(async || {
