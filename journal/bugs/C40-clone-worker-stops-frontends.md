@@ -22,3 +22,6 @@ would end it, but would let frontends serve a rolled-back catalog for 2 s longer
 
 **Narrowed later.** With a [witness quorum](../decisions/witness-quorum.md), frontends no longer depend on a prompt report, so the leader waits until the
 registered process has reported or timed out. While that process is down, the report still counts: it may be the only evidence of a rollback of most machines.
+
+**A possible further rule, not built.** A worker that has followed an epoch which the reporter lacks proves that the reporter has another directory, also while it is down. The leader would have to commit
+the last epoch of each ingest worker after every election, and the report would have to list its epochs. A mistake there hides a rollback, which is a loss, to spare an outage that takes a wrong flag and a second fault.

@@ -16,3 +16,6 @@ retained history over a slow link is untested.
 10 Mbit/s, passes in 41 s.
 
 **Expected failure.** `tests/known_issues/restore_fails_on_slow_link.py`. At 0.4 Mbit/s, a restore of 1.5 MB had neither finished nor failed after 100 s.
+
+**Not built.** Commits that start at 64 KiB and double while they are fast. A cluster whose commits take over 2 s for other reasons would then restore 16 times slower, and the catalog and the history
+would still travel in messages of 1 MiB.

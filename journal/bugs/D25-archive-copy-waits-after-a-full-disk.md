@@ -21,3 +21,7 @@ With only this change on f6c05a3, seed 153 wipes the same disks, at slightly oth
 
 **Still open.** Replacing the last disk with an archive while the other workers fail `/readyz` destroys that history. No server can prevent it, because the copy is erased from outside.
 A later test showed that nothing reported the loss. Now `backup` [does](D751-backup-does-not-report-gaps.md), and `gap_count` includes lost times before an archive's first snapshot.
+
+**Neither a sooner copy nor a refusal helps.** A new worker starts its copy as soon as it knows the holds, beside the recovery of its log. With space on the new disks, three runs that replaced each disk
+0.15 to 0.6 s after the previous one, without waiting for `/readyz`, lost none of a small archive. In the expected failure the other two disks have no space, so one disk has the only copy when it is erased.
+No process of the deployment runs at that erasure or is asked, and a refusal to start afterwards restores nothing. A fourth copy would only move the loss to the fourth erasure.

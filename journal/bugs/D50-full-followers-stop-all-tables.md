@@ -12,4 +12,7 @@ that read it get the `full archive` hold. Marking the worker's archives as full 
 
 **Test.** `full_followers_stop_only_the_writers_of_a_retained_view_that_is_down`.
 
-**No expected failure.** The burst must fill both followers between two reports of their disks. Whether it does depends on the speed of the machine, so a script would pass on a busy one.
+**Expected failure.** `tests/known_issues/burst_fills_followers.py` pauses the coordinators during the burst, so it does not depend on the speed of the machine. Twelve concurrent updates of 5 MB
+also showed it on followers of 64 MiB with the default flags and no pause.
+
+**Not tried.** The leader would need each follower's free space in the responses to its appends, and to charge it for every retained change in flight, across all logs of that follower.
