@@ -130,6 +130,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [Thread priorities on a shared machine](decisions/thread-priorities.md)
 - [The source of time zone rules](decisions/time-zone-data.md)
 - [Telling a torn tail from corruption](decisions/torn-tails.md)
+- [Tunnels around a broken link](decisions/tunnels.md)
 - [Mistakes that leave little or no evidence](decisions/undecidable-mistakes.md)
 - [Unknown outcomes: deadlines exist only on the timeline](decisions/unknown-outcomes.md)
 - [Unprepared reads](decisions/unprepared-reads.md)
