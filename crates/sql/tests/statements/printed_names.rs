@@ -33,11 +33,12 @@ fn a_default_or_a_check_has_the_present_name_of_an_uncast_literal() {
 fn a_view_has_the_present_name_of_an_uncast_literal() {
     let mut session = Session::new();
     let statements = "CREATE SCHEMA site; CREATE TABLE scans (origin regclass);
-        CREATE VIEW typed AS SELECT regclass 'notes' AS relation, regnamespace 'site' AS site;
+        CREATE VIEW typed AS SELECT regclass 'notes' AS relation, regnamespace 'site' AS site, regclass 'notes'::text AS name;
         CREATE VIEW compared AS SELECT 'scans' AS name FROM scans WHERE origin = 'scans'";
     session.execute(statements).unwrap();
     assert_printed(&session, "tidemark.objects", "SELECT regclass 'notes' AS relation");
     assert_printed(&session, "tidemark.definitions", "SELECT regclass 'public.notes'::regclass AS relation");
+    assert_printed(&session, "tidemark.definitions", "regclass 'public.notes'::regclass::text AS name");
     session.execute("ALTER TABLE scans RENAME TO old_scans; ALTER SCHEMA site RENAME TO depot").unwrap();
     for relation in ["tidemark.objects", "tidemark.definitions"] {
         assert_printed(&session, relation, "regnamespace 'depot'::regnamespace AS site");
