@@ -30,6 +30,8 @@ This entry then claimed that no exact fix exists for the parent, because the str
 `real_time_recency` took 96, 93 and 79 ms, against 84, 67 and 71 ms on a06c800f (dev profile, overloaded machine). The upstream keeps its log up to 10 s longer. If the source may be a synchronous standby, it
 checks before each batch instead. An aborted `ALTER PUBLICATION ... ADD` of such an object causes a snapshot.
 
+C1233 is a further cost.
+
 **Limit.** A new row is missed if the OID counter has wrapped around since an earlier invisible row, and that row is vacuumed between the same two checks.
 
 **Tests.** `no_row_is_wrong_after_another_published_object_has_briefly_changed_its_filter` and `the_slot_keeps_the_trace_of_a_brief_row_filter_until_a_check` in
