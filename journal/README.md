@@ -423,6 +423,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1221: a backup of a nearly full worker takes minutes](bugs/C1221-backup-of-full-worker-takes-minutes.md)
 - [C1230: the fix of W92 refuses rollups that were right](bugs/C1230-qualified-constant-key-is-refused.md)
 - [C1232: a pipeline that ends with an empty statement gets its conflict in response to Sync](bugs/C1232-empty-statement-defers-conflict.md)
+- [C1233: drops from another publication cause snapshots while a deleted membership is retained](bugs/C1233-other-publication-causes-snapshots.md)
+- [C1234: with `real_time_recency`, a statement that counts the columns of `*` fails after an upstream `ADD COLUMN`](bugs/C1234-recent-read-misses-added-column.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
