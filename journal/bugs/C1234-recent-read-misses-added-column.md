@@ -4,6 +4,8 @@
 
 **How it shows.** Right after the upstream's `ADD COLUMN`, `SELECT * FROM t ORDER BY 2` gives 42P10. `INSERT INTO copies (id, weight) SELECT * FROM t` and `TABLE t UNION SELECT 1, 2` give 42601.
 
-**Cause.** `OUTDATED_COLUMN_STATES` (frontend/src/session/sources.rs) lacks both states, so the error is returned without a wait for the upstream.
+**Cause.** A statement that failed to bind waited for the upstream only after one of a list of errors, which lacked both.
 
-**Status.** Open, and no fix was tried. Adding the two states should suffice. `tests/known_issues/recent_read_misses_added_column.py` is the expected failure.
+**Fix.** It waits after every error of the classes 22 and 42, except a missing table or privilege. **Cost:** with `real_time_recency`, more errors take one wait for the upstream.
+
+**Test.** `recency_covers_the_number_of_columns` in `crates/tidemark/tests/sources/read_waits.rs`.

@@ -21,9 +21,11 @@ use super::prepare::Prepared;
 use super::transaction::Block;
 use crate::statement::{Action, Compiled, Parsed};
 
-/// Beside those of class 22, the errors of planning that an added or widened upstream column can remove.
-const OUTDATED_COLUMN_STATES: [SqlState; 3] =
-    [SqlState::UNDEFINED_COLUMN, SqlState::UNDEFINED_FUNCTION, SqlState::DATATYPE_MISMATCH];
+/// Returns whether an added or widened upstream column may remove the `error` of planning a statement.
+fn may_concern_outdated_column(error: &SqlError) -> bool {
+    matches!(&error.state.0[..2], b"22" | b"42")
+        && ![SqlState::INSUFFICIENT_PRIVILEGE, SqlState::UNDEFINED_TABLE].contains(&error.state)
+}
 
 /// The tables of sources on which a statement depends.
 #[derive(Default)]
@@ -157,7 +159,7 @@ impl Session {
             Ok(Prepared { compiled, .. }) if self.may_have_outdated_parameter_types(compiled) => {
                 &compiled.get_row_source().source_inputs
             }
-            Err(error) if error.state.0.starts_with(b"22") || OUTDATED_COLUMN_STATES.contains(&error.state) => {
+            Err(error) if may_concern_outdated_column(error) => {
                 // Only a plan would tell which relations the statement does name.
                 let text = parsed.get_text().to_ascii_lowercase();
                 let items = catalog.list_items();

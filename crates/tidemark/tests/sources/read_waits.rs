@@ -58,6 +58,16 @@ async fn recency_covers_the_name_of_an_added_column() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
+async fn recency_covers_the_number_of_columns() {
+    let fixture =
+        Fixture::start(&["CREATE TABLE gates (id int PRIMARY KEY); INSERT INTO gates VALUES (1)", PUBLISH_ALL]).await;
+    query_rows(&fixture.client, "TABLE gates").await;
+    fixture.check_change("ALTER TABLE gates ADD width int DEFAULT 2", "SELECT * FROM gates ORDER BY 2").await;
+    fixture.check_change("ALTER TABLE gates ADD height int DEFAULT 3", "TABLE gates UNION SELECT 1, 2, 3").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
 async fn recency_covers_a_transaction_that_begins_with_any_statement() {
     let fixture = Fixture::start(&[DOCKS, PUBLISH_ALL]).await;
     let writer = fixture.upstream.connect().await;
