@@ -418,6 +418,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1170: the first snapshot of a source scans each of its empty tables](bugs/C1170-first-snapshot-scans-empty-tables.md)
 - [C1171: a read with `real_time_recency` gives 72000 after its frontend was cut off](bugs/C1171-recency-wait-fails-with-72000.md)
 - [C1190: the resize of a primary index takes a full worker past its cap](bugs/C1190-index-resize-exceeds-the-cap.md)
+- [C1191: a start under a far lower limit exceeded the cap](bugs/C1191-replayed-truncation-exceeds-the-cap.md)
 - [C1210: a table that is dropped right after a bulk write stays on a follower's disk](bugs/C1210-table-dropped-during-bulk-write-stays-on-disk.md)
 - [C1220: `pg_dump --quote-all-identifiers` fails](bugs/C1220-dump-with-quoted-identifiers-fails.md)
 - [C1221: a backup of a nearly full worker takes minutes](bugs/C1221-backup-of-full-worker-takes-minutes.md)
