@@ -716,6 +716,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1130: a source that is a synchronous standby overwrites rows after a key is extended](bugs/W1130-synchronous-standby-skips-catalog-check.md)
 - [W1142: after a widened column, the readers of a materialized `sum` have other rows in a loaded dump](bugs/W1142-dump-changes-readers-of-widened-sum.md)
 - [W1143: a dump omits the offsets of two `timestamptz` literals that only change the plan together](bugs/W1143-dump-omits-offsets-of-folded-literals.md)
+- [W1211: the outcome check is still wrong for a pooled client that loses its `DateStyle`](bugs/W1211-pooled-client-loses-its-identifier.md)
+- [W1212: a dump omits the offset of a literal that is read with two types](bugs/W1212-dump-moves-literal-with-two-types.md)
 - [W1231: a window key that repeats a subquery key of grouping sets is not NULL in the total](bugs/W1231-window-ignores-subquery-key.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
