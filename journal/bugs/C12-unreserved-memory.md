@@ -37,7 +37,7 @@ Parsing 10 MB of JSON took an ingest worker with a limit of 128 MiB to 255 MiB. 
 | A `jsonb` array had one string for each element | It is written in one pass, and that document takes the worker to 93 MiB |
 | A cast of an array collected all its elements | It packs them one by one |
 | The members of an object, the syntax tree and the plan | Their loops require room for half of what the computation has allocated, up to 64 MiB |
-| The lazy DFAs of cached patterns | They count towards the cache, which has at most 1/32 of the limit per thread |
+| The lazy DFAs of cached patterns | The cache of a thread is cleared when they exceed 16 MiB |
 
 **Tests.** `resource_limits/large_values.rs`, and `the_lazy_dfas_of_cached_patterns_count_towards_its_bound` (tidemark-expr).
 

@@ -338,7 +338,8 @@ impl Worker {
         let missing = assigned.into_iter().filter(|(log, _)| !self.replicas.read().contains_key(log));
         let missing = missing.filter(|(log, _)| exclusive_log.is_none_or(|exclusive_log| exclusive_log == **log));
         let missing = missing.filter(|(log, _)| !self.retry_times.read().contains_key(log));
-        let starts: Vec<_> = missing.map(|(&log, descriptor)| self.start_replica(log, descriptor)).collect();
+        let starts: Vec<_> =
+            missing.map(|(&log, descriptor)| self.start_replica(log, descriptor, exclusive_log.is_some())).collect();
         let results = futures::future::join_all(starts).await;
         let mut removal_errors = BTreeMap::new();
         for &log in unassigned.into_keys() {
@@ -379,7 +380,8 @@ impl Worker {
             .min((MemoryPart::LogCache.bound_bytes(usize::MAX) / log_count.max(1)) as u64)
     }
 
-    async fn start_replica(&self, log: LogId, descriptor: &LogDescriptor) -> anyhow::Result<()> {
+    /// A replica that `is_exclusive` has the whole memory, and tries that before the disk, which may be full.
+    async fn start_replica(&self, log: LogId, descriptor: &LogDescriptor, is_exclusive: bool) -> anyhow::Result<()> {
         let is_restart = self.restarted_logs.read().contains(&log);
         let config = GroupConfig {
             id: GroupId::Log(log),
@@ -406,8 +408,8 @@ impl Worker {
             Err(error) => return Err(anyhow::Error::new(error).context(format!("cannot open log {log}"))),
         };
         self.clear_storage_error(log);
-        let replay_directory =
-            self.disk_replay_logs.lock().remove(&log).then(|| self.log_directory.join(log.to_string()));
+        let replay_directory = (!is_exclusive && self.disk_replay_logs.lock().remove(&log))
+            .then(|| self.log_directory.join(log.to_string()));
         let replica = ReplicaHandle::start(self.context.clone(), log, descriptor.created_at, group, replay_directory);
         self.replicas.write().insert(log, replica);
         tracing::info!(%log, "started a log replica");

@@ -17,7 +17,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::rc::Rc;
 
-use tidemark_repr::memory::{MemoryPart, check_growth, measure_retained_bytes};
+use tidemark_repr::memory::{check_growth, measure_retained_bytes};
 use tidemark_repr::work::charge_rows;
 use tidemark_repr::{Datum, SqlError, SqlResult, SqlState};
 
@@ -30,6 +30,8 @@ use prefilter::Prefilter;
 const MAX_CACHED_PATTERNS: usize = 128;
 /// Bounds the estimated size of one thread's cache. It holds all of [`MAX_CACHED_PATTERNS`] patterns of ordinary size.
 const MAX_CACHED_BYTES: usize = 16 << 20;
+/// Bounds what searches add to that. A lower or a common bound would evict the patterns of one row for each other.
+const MAX_SEARCH_BYTES: usize = 16 << 20;
 /// A pattern and flags above this are not cached. Only comments and white space make a valid pattern that long.
 const MAX_CACHED_TEXT_BYTES: usize = 1 << 20;
 /// The memory of one state and of one character range, in the automaton and in the engines of the prefilter together.
@@ -73,7 +75,7 @@ struct Cache {
 
 impl Cache {
     fn exceeds_capacity(&self, added_bytes: usize) -> bool {
-        self.estimated_bytes + SEARCH_BYTES.get() + added_bytes > MemoryPart::Patterns.bound_bytes(MAX_CACHED_BYTES)
+        self.estimated_bytes + added_bytes > MAX_CACHED_BYTES || SEARCH_BYTES.get() > MAX_SEARCH_BYTES
     }
 
     fn clear_patterns(&mut self) {
@@ -82,7 +84,7 @@ impl Cache {
     }
 
     fn find_regex(&mut self, pattern: &str, flags: &str) -> Option<Rc<Regex>> {
-        if self.compilation_count > 1 && self.exceeds_capacity(0) {
+        if self.compilation_count > 1 && SEARCH_BYTES.get() > MAX_SEARCH_BYTES {
             self.clear_patterns();
         }
         Some(self.patterns.get(pattern)?.iter().find(|entry| entry.0 == flags)?.1.clone())
