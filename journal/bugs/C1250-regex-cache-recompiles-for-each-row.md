@@ -10,4 +10,4 @@
 
 **Cost.** Each thread can keep 32 MiB whatever the limit.
 
-**Test.** None in the repository. The script that found it was run again.
+**Test.** `a_small_worker_compiles_the_patterns_of_a_scan_once`. The script that found it passes too.

@@ -10,4 +10,4 @@
 
 **Cost.** A log that needs the disk fails once more first.
 
-**Test.** None in the repository. The script that found it was run again.
+**Test.** `logs_that_fit_one_after_the_other_need_no_disk_for_their_replay`. The script that found it passes too.

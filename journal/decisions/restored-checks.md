@@ -127,3 +127,8 @@ views of written tables, as its name says.
 `the_coordinator_splits_an_expensive_view_and_shows_its_measurements` failed once at a load average of about 200, and 5 of 5 times with five copies on two cores: the view had split, but `paced_ms` stayed 0. A step counts
 only if a cut has waited for it, and no cut waits for a view that lags. A higher pace limit alone changed nothing, because the test kept writing to a view that was behind. It now has two phases. The first only writes, so it still splits a view that stays
 behind. The second also reads the view after each write, until a step has been paced.
+
+## A spill on starved cores
+
+`repeated_updates_that_spill_write_a_few_times_their_net_change` got 40003 in most runs at a load average above 100. Its commit spills 400 MB, and the log answers only afterwards. That is the documented result of a
+late answer, so the test asserted a speed. It now accepts 40003 for that one statement. The view must still show the commit, and the bound on the spill is unchanged.

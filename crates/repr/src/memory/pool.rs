@@ -80,8 +80,6 @@ pub enum MemoryPart {
     Plans,
     /// A frontend's cached partitions, or a serving worker's copies.
     Copies,
-    /// The compiled regular expressions of one thread.
-    Patterns,
 }
 
 impl MemoryPart {
@@ -92,7 +90,7 @@ impl MemoryPart {
             Self::Scans | Self::SpillBacklog | Self::Copies => 4,
             Self::Snapshots | Self::Chunks => 8,
             Self::SendQueue | Self::DelayedWrites | Self::Plans => 16,
-            Self::LogCache | Self::SortWindow | Self::Patterns => 32,
+            Self::LogCache | Self::SortWindow => 32,
         };
         max_bytes.min(MemoryPool::get_current().get_limit_bytes() / divisor)
     }

@@ -132,7 +132,12 @@ async fn repeated_updates_that_spill_write_a_few_times_their_net_change() {
     insert_documents(&client, "documents", 800).await;
     let timestamp = query_integer(&client, "SELECT mz_now()").await;
     let lines: String = (0..8 * 800).map(|index| format!("U\t{}\t{}\n", 1 + index % 800, 1 + index / 800)).collect();
-    copy_lines(&client, "COPY documents (id, version) FROM STDIN WITH (CHANGES)", lines).await;
+    let result = try_copy_lines(&client, "COPY documents (id, version) FROM STDIN WITH (CHANGES)", lines).await;
+    // On busy cores, the spill can outlast the wait for the log's answer. The next query shows the outcome.
+    assert!(
+        result.as_ref().err().is_none_or(|error| error.code().is_some_and(|state| state.code() == "40003")),
+        "{result:?}"
+    );
     wait_until_rows(&client, "TABLE versions", &["8|800"]).await;
     let old_row =
         format!("SELECT version, body = repeat(md5('7'), 3125) FROM documents WHERE id = 7 AS OF {timestamp}");
@@ -156,9 +161,13 @@ async fn a_copy_of_narrow_rows_needs_only_a_few_write_buffers_of_its_frontend() 
 }
 
 async fn copy_lines(client: &Client, sql: &str, lines: String) {
+    try_copy_lines(client, sql, lines).await.unwrap();
+}
+
+async fn try_copy_lines(client: &Client, sql: &str, lines: String) -> Result<u64, tokio_postgres::Error> {
     let mut sink = std::pin::pin!(client.copy_in(sql).await.unwrap());
     for chunk in lines.as_bytes().chunks(1 << 16) {
         sink.send(bytes::Bytes::copy_from_slice(chunk)).await.unwrap();
     }
-    sink.finish().await.unwrap();
+    sink.finish().await
 }

@@ -79,3 +79,15 @@ async fn an_answer_that_the_frontend_cannot_keep_is_not_sent() {
     );
     assert_peak_within_cap(&cluster, "frontend-0", LIMIT_MIB);
 }
+
+#[tokio::test]
+async fn a_small_worker_compiles_the_patterns_of_a_scan_once() {
+    let cluster = crate::resource_limits::start_with_ingest_limit(256, &[]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE users AS SELECT 'user' || id AS name FROM generate_series(1, 100000) id").await;
+    // With a compilation for each row, the scan takes many minutes.
+    query_rows(&client, "SET statement_timeout = '120s'").await;
+    let sql =
+        r"SELECT count(*) FILTER (WHERE name ~ '^\w{1,255}$'), count(*) FILTER (WHERE name ~ '^[0-9]+') FROM users";
+    assert_eq!(query_rows(&client, sql).await, ["100000|0"]);
+}

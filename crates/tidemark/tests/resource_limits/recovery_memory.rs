@@ -64,6 +64,28 @@ async fn a_log_whose_rows_were_deleted_starts_beside_the_logs_that_took_their_me
 }
 
 #[tokio::test]
+async fn logs_that_fit_one_after_the_other_need_no_disk_for_their_replay() {
+    let flags = [NO_CHECKPOINTS, "--set=ingest.history-quota-bytes=1000000"];
+    let mut cluster = start_with_ingest_limit(2048, &flags);
+    let client = cluster.connect(0).await;
+    for (name, partition_count) in [("staging", 1), ("shipments", 2)] {
+        let partitioning = format!("PARTITION BY HASH (id) PARTITIONS {partition_count}");
+        query_rows(&client, &format!("CREATE TABLE {name} (id int PRIMARY KEY, body text) {partitioning}")).await;
+    }
+    insert_documents(&client, "staging", 2500).await;
+    for first_id in (1350..2500).step_by(50).rev() {
+        query_rows(&client, &format!("DELETE FROM staging WHERE id > {first_id}")).await;
+    }
+    insert_documents(&client, "shipments", 1000).await;
+    restart_with_ingest_limit(&mut cluster, 300, &flags);
+    let client = cluster.connect(0).await;
+    let sql = "SELECT (SELECT count(*) FROM staging), count(*) FROM shipments";
+    query_rows(&client, "SET statement_timeout = '120s'").await;
+    wait_until(async || try_statement(&client, sql).await.then_some(()).ok_or("the read is refused".into())).await;
+    assert_eq!(query_rows(&client, sql).await, ["1350|1000"]);
+}
+
+#[tokio::test]
 async fn a_log_whose_earlier_rows_exceed_the_limit_starts_with_its_current_rows_and_its_history() {
     // A checkpoint has a part of the rows, and the deletions free too little for another.
     let mut cluster = start_with_ingest_limit(2048, &["--set=ingest.checkpoint-bytes=60000000"]);
