@@ -24,7 +24,8 @@ pub async fn compact_log(replica: &Replica, raft: &Raft) -> anyhow::Result<()> {
             raft.trigger().snapshot().await?;
             continue;
         }
-        let mut purge_index = replica.wal.lock_index().purged.map(|purged| purged.index);
+        let discarded = replica.first_retained_index.load(Ordering::Relaxed).checked_sub(1);
+        let mut purge_index = replica.wal.lock_index().purged.map(|purged| purged.index).max(discarded);
         if replica.wal.get_error().is_some() {
             purge_index = Some(snapshot.index);
         } else if compacted_snapshot != Some(snapshot) || iteration.is_multiple_of(MEASUREMENT_PERIOD) {
@@ -45,8 +46,7 @@ async fn find_purge_index(replica: &Replica, snapshot_index: u64) -> Option<u64>
     let share_bytes = disk_space.compute_share_bytes(replica.wal.measure_spare_bytes().await);
     let retained_bytes = replica.options.retained_bytes.min(share_bytes);
     let by_count = snapshot_index.checked_sub(RETAINED_ENTRY_COUNT / disk_space.get_log_count());
-    let discarded = replica.first_retained_index.load(Ordering::Relaxed).checked_sub(1);
-    replica.wal.lock_index().find_purge_index(snapshot_index, retained_bytes).max(by_count).max(discarded)
+    replica.wal.lock_index().find_purge_index(snapshot_index, retained_bytes).max(by_count)
 }
 
 /// Deletes purged segments, and purges all entries below the snapshot while the log cannot be written.

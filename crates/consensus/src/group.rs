@@ -227,6 +227,29 @@ impl Group {
         Ok(self.replica.wal.close_segment().await?)
     }
 
+    /// Asks the leader to send a snapshot in place of the entries after `applied`, for which this replica has no space. Returns
+    /// whether the leader has one that fits. This replica receives it after a restart.
+    pub async fn request_leader_snapshot(&self, applied: Option<LogPosition>) -> Result<bool> {
+        let replica = self.replica.clone();
+        let Some(leader) = self.get_status().leader.filter(|leader| *leader != replica.node_id) else {
+            return Ok(false);
+        };
+        self.run_on_host(async move {
+            let free_bytes = replica.wal.measure_free_bytes().await?;
+            match replica.call_peer(leader, Request::PrepareSnapshot { applied, free_bytes }).await? {
+                Response::SnapshotPrepared(is_prepared) => Ok(is_prepared),
+                other => Err(other.into_mismatch_error()),
+            }
+        })
+        .await
+    }
+
+    /// Returns the free bytes of a follower whose [`Group::request_leader_snapshot`] has returned false since the last call. The
+    /// user should register a current snapshot, if that would fit.
+    pub fn take_peer_snapshot_request(&self) -> Option<u64> {
+        self.replica.full_peer_free_bytes.lock().take()
+    }
+
     /// Returns whether the current snapshot was found to be corrupt. Peers that need it wait until the user registers
     /// another one.
     pub fn is_snapshot_corrupt(&self) -> bool {

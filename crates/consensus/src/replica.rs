@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use openraft::ReadPolicy;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse, VoteRequest};
@@ -41,6 +41,8 @@ pub struct Replica {
     pub is_snapshot_requested: AtomicBool,
     /// No entry below this index is kept for lagging followers.
     pub first_retained_index: AtomicU64,
+    /// The free bytes of a peer that has asked for a snapshot since the user last took this value.
+    pub full_peer_free_bytes: Mutex<Option<u64>>,
     pub failed_read: Mutex<Option<FailedRead>>,
     pub members: Mutex<Members>,
     pub voter_choice: Mutex<Option<crate::VoterChoice>>,
@@ -122,6 +124,7 @@ impl Replica {
             snapshots,
             is_snapshot_requested: AtomicBool::new(false),
             first_retained_index: AtomicU64::new(0),
+            full_peer_free_bytes: Mutex::default(),
             failed_read: Mutex::default(),
             members: Mutex::new(members),
             voter_choice: Mutex::default(),
@@ -327,11 +330,27 @@ impl Replica {
                 Response::Report(crate::readmission::adopt_incarnations(&self, term, incarnations)?)
             }
             Request::Ping => Response::Pong,
+            Request::PrepareSnapshot { applied, free_bytes } => {
+                Response::SnapshotPrepared(self.prepare_snapshot(applied, free_bytes))
+            }
             Request::RelayAppend { first_index } => {
                 Response::RelayedAppend(build_relayed_append(&self, first_index).await?)
             }
             Request::ConfirmCommitted => Response::Committed(self.confirm_as_leader().await?),
         })
+    }
+
+    /// Discards the entries below the snapshot and returns true, if it follows `applied` and fits `free_bytes`. Otherwise it asks
+    /// the user for a new snapshot.
+    fn prepare_snapshot(&self, applied: Option<LogPosition>, free_bytes: u64) -> bool {
+        let current = self.snapshots.get_current().filter(|snapshot| snapshot.descriptor.length <= free_bytes);
+        let position =
+            current.map(|snapshot| snapshot.descriptor.position).filter(|position| Some(*position) > applied);
+        match position {
+            Some(position) => _ = self.first_retained_index.fetch_max(position.index + 1, Ordering::Relaxed),
+            None => *self.full_peer_free_bytes.lock() = Some(free_bytes),
+        }
+        position.is_some()
     }
 
     /// Confirms this replica's leadership with a quorum and returns its committed position.

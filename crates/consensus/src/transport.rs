@@ -66,6 +66,11 @@ pub enum Request {
     RelayAppend {
         first_index: u64,
     },
+    /// Asks the leader to send a snapshot in place of the entries after `applied`, for which the sender has no space.
+    PrepareSnapshot {
+        applied: Option<LogPosition>,
+        free_bytes: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,6 +90,8 @@ pub enum Response {
     ReportReceived,
     Pong,
     RelayedAppend(Option<AppendEntriesRequest<Types>>),
+    /// Whether the leader has such a snapshot, and discards the entries below it.
+    SnapshotPrepared(bool),
 }
 
 impl Response {

@@ -197,6 +197,13 @@ impl Wal {
         tidemark_runtime::task::spawn_blocking(measure).await.unwrap_or(u64::MAX)
     }
 
+    /// Returns the free bytes of the disk, including the reserve.
+    pub async fn measure_free_bytes(&self) -> io::Result<u64> {
+        let directory = self.config.directory.clone();
+        Ok(tidemark_runtime::task::spawn_blocking(move || fs::measure_free_bytes(&directory).unwrap_or(u64::MAX))
+            .await?)
+    }
+
     pub async fn save_vote(&self, vote: Vote) -> io::Result<()> {
         self.lock_index().vote = Some(vote);
         self.enqueue(|batch| batch.records.push(Record::Vote(vote)));

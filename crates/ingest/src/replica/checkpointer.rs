@@ -135,6 +135,7 @@ impl Checkpointer {
         // has replaced. Another checkpoint without tables costs nothing.
         let has_late_entries =
             is_empty && (self.is_overdue || (self.has_discarded_entries && self.growth.cut_count > 0));
+        let is_required = self.take_peer_request(state, tables) || is_required;
         let discards_entries = has_late_entries || self.policy.is_mostly_dropped(self.growth);
         if !self.running.is_empty()
             || state.get_position().is_none()
@@ -166,6 +167,17 @@ impl Checkpointer {
             }
             result.ok()
         });
+    }
+
+    /// Returns whether a peer without space for the entries has asked for a checkpoint, and a new one would fit its disk.
+    fn take_peer_request(&self, state: &LogState, tables: &Tables) -> bool {
+        self.context.group.take_peer_snapshot_request().is_some_and(|free_bytes| {
+            let history_bytes: usize = tables.iter().map(|(partition, _)| tables.get_history_bytes(partition)).sum();
+            let memory_bytes = tables.count_live_bytes() + history_bytes + state.stages.get_byte_size();
+            memory_bytes as u64 <= free_bytes
+                && self.last_started_at.elapsed() >= RETRY_INTERVAL
+                && (self.growth.cut_count > 0 || self.policy.last_file_bytes > free_bytes)
+        })
     }
 
     fn is_due(&self) -> bool {

@@ -1,7 +1,8 @@
 //! Restarts a follower whose full disk keeps it from the cuts that would free that disk.
 //!
 //! The writer of a log repeats a failed batch until it succeeds, so the follower receives neither later entries nor the leader's
-//! checkpoint, however small that has become. A restart abandons the batch, which was never acknowledged.
+//! checkpoint, however small that has become. A restart abandons the batch, which was never acknowledged. The leader keeps entries
+//! below its checkpoint for lagging followers, so the replica first asks it for a checkpoint in place of those.
 
 use std::time::Duration;
 
@@ -12,9 +13,9 @@ use tokio::time::Instant;
 
 use super::ReplicaContext;
 use crate::protocol::LogState;
-use crate::tables::Tables;
 
-/// The timeout if only the missing entries can show that rows have been deleted. Each restart loads the tables again.
+/// The timeout while the leader has no checkpoint that fits. A restart then helps only if a later leader has replaced the batch,
+/// and each one loads the tables again.
 const BLIND_RESTART_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Watches one replica.
@@ -32,25 +33,21 @@ impl StalledWriter {
     }
 
     /// Fails with an error of the storage if the replica should start again.
-    pub fn check_progress(
-        &mut self,
-        context: &ReplicaContext,
-        state: &LogState,
-        tables: &Tables,
-    ) -> anyhow::Result<()> {
+    pub async fn check_progress(&mut self, context: &ReplicaContext, state: &LogState) -> anyhow::Result<()> {
         let Some(error) = context.group.get_write_error().filter(|_| self.has_input) else {
             self.stalled_since = None;
             return Ok(());
         };
-        let control = &context.worker.control;
-        let (metadata, published) = (control.get_metadata(), control.get_published().timestamp);
+        let published = context.worker.control.get_published().timestamp;
         let (stalled_at, first_published) = *self.stalled_since.get_or_insert((Instant::now(), published));
-        let has_obsolete_data = state.stages.list_stages().any(|(_, stage)| stage.lease_end < published)
-            || tables.iter().any(|(partition, _)| metadata.get_log(partition).is_none());
-        let timeout = if has_obsolete_data { LONG_CALL_TIMEOUT } else { BLIND_RESTART_TIMEOUT };
         // Without cuts, no replica has an input.
-        let has_missed_cuts = published.saturating_sub(first_published) >= timeout.as_millis() as u64 / 2;
-        if stalled_at.elapsed() < timeout || !has_missed_cuts {
+        let has_missed_cuts = |timeout: Duration| {
+            stalled_at.elapsed() >= timeout
+                && published.saturating_sub(first_published) >= timeout.as_millis() as u64 / 2
+        };
+        let is_prepared = has_missed_cuts(LONG_CALL_TIMEOUT)
+            && context.group.request_leader_snapshot(state.get_position()).await.unwrap_or(false);
+        if !is_prepared && !has_missed_cuts(BLIND_RESTART_TIMEOUT) {
             return Ok(());
         }
         let message =

@@ -178,6 +178,28 @@ async fn a_follower_that_a_table_has_filled_continues_once_that_is_dropped() {
 
 #[tokio::test]
 #[ignore = "needs user namespaces"]
+async fn a_full_follower_gets_the_checkpoint_in_place_of_retained_entries() {
+    if !enter_mount_namespace() {
+        return;
+    }
+    let (cluster, client, mount_point) = start_with_mount("ingest-2/logs", 24, &["--ingest-workers=3"]).await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text)").await;
+    for first_id in (0..400).step_by(10) {
+        let ids = format!("generate_series({first_id}, {first_id} + 9) id");
+        let sql = format!("INSERT INTO documents SELECT id, repeat('x', 100000) FROM {ids} ON CONFLICT DO NOTHING");
+        wait_until(async || client.batch_execute(&sql).await.map_err(|error| format!("{error:?}"))).await;
+    }
+    let follower = crate::common::http::HttpClient::new(&cluster.get_node("ingest-2").http_address);
+    follower.wait_for_response("/readyz", 503, "").await;
+    // Unlike a drop of `documents`, this keeps the entries below the peers' next checkpoints.
+    query_rows(&client, "DELETE FROM documents").await;
+    wait_until_stored(&client, &mount_point, "after the deletion").await;
+    follower.wait_for_response("/readyz", 200, "").await;
+    unmount_disk(&mount_point);
+}
+
+#[tokio::test]
+#[ignore = "needs user namespaces"]
 async fn a_small_archive_is_written_to_a_small_disk() {
     if !enter_mount_namespace() {
         return;
