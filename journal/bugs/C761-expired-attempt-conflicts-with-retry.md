@@ -13,9 +13,8 @@ old prepare, whose writes conflict with the reads of the new one.
 
 **Cost.** A retry waits for one more cut.
 
-**What remains,** by reading: an abort can overtake a copy of its prepare that is still on a broken connection or waits for memory. That copy can then cause the same 40001 until its deadline.
+**Second fix.** An abort can overtake a copy of its prepare that is still on a broken connection. That was found by reading. The leader now remembers up to 16,384 aborted identifiers until their
+deadlines, and answers such a copy as aborted. A copy names its term, so a later leader needs no such list. It costs about 1 MiB per log at most.
 
-**Test.** `a_commit_does_not_conflict_with_its_own_expired_attempt` failed without the fix. It depends on a race to fail, but not to pass.
-Its script had no conflict in 6 pauses on the fixed build.
-
-**No expected failure.** The abort must overtake its own prepare between two connections of one frontend. The proxy of the scripts stalls all connections of a pair of nodes alike, and cannot select one message.
+**Tests.** `a_commit_does_not_conflict_with_its_own_expired_attempt` failed without the first fix. It depends on a race to fail, but not to pass.
+Its script had no conflict in 6 pauses on the fixed build. `a_prepare_that_its_abort_has_overtaken_does_not_conflict_with_the_next_attempt` (ingest) failed without the second.

@@ -12,7 +12,7 @@
 //! reservation.
 
 use std::cell::LazyCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use smallvec::{SmallVec, smallvec};
 use tidemark_protocol::write::{
@@ -37,6 +37,8 @@ const TRANSACTION_OVERHEAD_BYTES: usize = 512;
 const CHANGE_COST_BYTES: usize = 64;
 /// The most copies of one submission that wait for a response. Older ones are interrupted.
 const MAX_RESPONDERS: usize = 4;
+/// The most aborts that are remembered. A late copy of another prepare is appended, and ends at its deadline.
+const MAX_ABORTED_IDS: usize = 1 << 14;
 
 /// Bounds on the work that a leader accepts. One transaction may exceed each of them.
 #[derive(Clone, Copy, Debug)]
@@ -110,6 +112,8 @@ pub struct Sequencer<Responder> {
     blocked: Vec<Submission>,
     /// The aborted prepares whose abort record goes into the next batch.
     aborts: Vec<TransactionId>,
+    /// The aborted prepares with the latest deadlines. An abort can overtake a copy of its prepare on another connection.
+    aborted_ids: BTreeSet<TransactionId>,
     /// The size of the transactions in [`Phase::Queued`].
     queued_bytes: usize,
     /// The size of the transactions in [`Phase::Appended`].
@@ -135,6 +139,7 @@ impl<Responder> Sequencer<Responder> {
             ready: VecDeque::new(),
             blocked: Vec::new(),
             aborts: Vec::new(),
+            aborted_ids: BTreeSet::new(),
             queued_bytes: 0,
             appended_bytes: 0,
             responses: Vec::new(),
@@ -179,6 +184,9 @@ impl<Responder> Sequencer<Responder> {
             }
             return transaction.add_responder(responder, &mut self.responses);
         }
+        if submission.kind != SubmissionKind::Commit && self.aborted_ids.contains(&submission.id) {
+            return self.responses.push((responder, WriteResponse::Aborted));
+        }
         if self.queued_bytes >= self.limits.queued_bytes {
             return self.responses.push((responder, self.build_overload_response()));
         }
@@ -216,6 +224,10 @@ impl<Responder> Sequencer<Responder> {
 
     /// Releases the prepare `id` at once. `responder` is answered when later leaders would release it too.
     pub fn abort_prepare(&mut self, id: TransactionId, responder: Responder) {
+        self.aborted_ids.insert(id);
+        if self.aborted_ids.len() > MAX_ABORTED_IDS {
+            self.aborted_ids.pop_first();
+        }
         let Some(transaction) = self.transactions.get_mut(&id).filter(|found| found.is_prepare) else {
             return self.responses.push((responder, WriteResponse::Aborted));
         };
@@ -240,6 +252,9 @@ impl<Responder> Sequencer<Responder> {
     pub fn take_batch(&mut self, state: &LogState, tables: &impl TableReader) -> Vec<Record> {
         self.reservations.expire_and_confirm(state.get_timestamp(), &mut self.pending, tables, &mut self.responses);
         self.staged_keys.expire_stages(state.get_timestamp());
+        while self.aborted_ids.first().is_some_and(|id| id.deadline < state.get_timestamp()) {
+            self.aborted_ids.pop_first();
+        }
         let mut records: Vec<_> = self.aborts.drain(..).map(Record::new_abort).collect();
         let mut batch_bytes = 0;
         while self.appended_bytes < self.limits.uncut_bytes

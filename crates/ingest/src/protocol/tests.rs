@@ -202,6 +202,16 @@ fn an_aborted_prepare_does_not_block_writes_under_a_later_leader() {
 }
 
 #[test]
+fn a_prepare_that_its_abort_has_overtaken_does_not_conflict_with_the_next_attempt() {
+    let mut leader = Leader::new();
+    leader.sequencer.abort_prepare(build_id(1), 1);
+    leader.submit(1, PREPARE, Some(7), 7);
+    leader.submit(2, PREPARE, Some(7), 7);
+    assert_eq!(leader.append_batch(), [2]);
+    assert_eq!(leader.take_responses(), [(1, WriteResponse::Aborted), (1, WriteResponse::Aborted)]);
+}
+
+#[test]
 fn overload_delays_writers_first_and_then_refuses_them() {
     let mut leader = Leader::new();
     for number in 1..=6 {
