@@ -227,24 +227,22 @@ impl Group {
         Ok(self.replica.wal.close_segment().await?)
     }
 
-    /// Asks the leader to send a snapshot in place of the entries after `applied`, for which this replica has no space. Returns
-    /// whether the leader has one that fits. This replica receives it after a restart.
-    pub async fn request_leader_snapshot(&self, applied: Option<LogPosition>) -> Result<bool> {
-        let replica = self.replica.clone();
-        let Some(leader) = self.get_status().leader.filter(|leader| *leader != replica.node_id) else {
-            return Ok(false);
-        };
+    /// Asks the other voters to send a snapshot in place of the entries after `applied`, for which this replica has no space. It
+    /// may not know the leader, because it cannot store a vote. Returns whether one of them has a snapshot that fits, which this
+    /// replica can receive after a restart.
+    pub async fn request_peer_snapshots(&self, applied: Option<LogPosition>) -> Result<bool> {
+        let (replica, voters) = (self.replica.clone(), self.get_status().voters);
         self.run_on_host(async move {
             let free_bytes = replica.wal.measure_free_bytes().await?;
-            match replica.call_peer(leader, Request::PrepareSnapshot { applied, free_bytes }).await? {
-                Response::SnapshotPrepared(is_prepared) => Ok(is_prepared),
-                other => Err(other.into_mismatch_error()),
-            }
+            let peers = voters.into_iter().filter(|voter| *voter != replica.node_id);
+            let calls = peers.map(|peer| replica.call_peer(peer, Request::PrepareSnapshot { applied, free_bytes }));
+            let responses = futures::future::join_all(calls).await;
+            Ok(responses.iter().any(|response| matches!(response, Ok(Response::SnapshotPrepared(true)))))
         })
         .await
     }
 
-    /// Returns the free bytes of a follower whose [`Group::request_leader_snapshot`] has returned false since the last call. The
+    /// Returns the free bytes of a follower whose [`Group::request_peer_snapshots`] has returned false since the last call. The
     /// user should register a current snapshot, if that would fit.
     pub fn take_peer_snapshot_request(&self) -> Option<u64> {
         self.replica.full_peer_free_bytes.lock().take()

@@ -66,7 +66,7 @@ pub enum Request {
     RelayAppend {
         first_index: u64,
     },
-    /// Asks the leader to send a snapshot in place of the entries after `applied`, for which the sender has no space.
+    /// Asks a peer to send a snapshot in place of the entries after `applied`, for which the sender has no space.
     PrepareSnapshot {
         applied: Option<LogPosition>,
         free_bytes: u64,
@@ -90,7 +90,7 @@ pub enum Response {
     ReportReceived,
     Pong,
     RelayedAppend(Option<AppendEntriesRequest<Types>>),
-    /// Whether the leader has such a snapshot, and discards the entries below it.
+    /// Whether the peer has such a snapshot, and discards the entries below it.
     SnapshotPrepared(bool),
 }
 

@@ -275,7 +275,7 @@ impl Replica {
                     self.checkpointer.measure_rows(&self.state, self.tables.get_tables());
                     self.review_checkpoint();
                     self.record_recovery_state();
-                    stalled_writer.check_progress(&self.context, &self.state).await?;
+                    stalled_writer.check_progress(&self.context, &self.state, self.tables.get_tables()).await?;
                 }
                 () = &mut closed => {
                     let cause = group.get_status().storage_error.unwrap_or_default();

@@ -2,7 +2,7 @@
 //!
 //! The writer of a log repeats a failed batch until it succeeds, so the follower receives neither later entries nor the leader's
 //! checkpoint, however small that has become. A restart abandons the batch, which was never acknowledged. The leader keeps entries
-//! below its checkpoint for lagging followers, so the replica first asks it for a checkpoint in place of those.
+//! below its checkpoint for lagging followers, so the replica first asks its peers for a checkpoint in place of those.
 
 use std::time::Duration;
 
@@ -13,9 +13,9 @@ use tokio::time::Instant;
 
 use super::ReplicaContext;
 use crate::protocol::LogState;
+use crate::tables::Tables;
 
-/// The timeout while the leader has no checkpoint that fits. A restart then helps only if a later leader has replaced the batch,
-/// and each one loads the tables again.
+/// The timeout without a dropped table, an expired stage or a peer's checkpoint that fits. Each restart loads the tables again.
 const BLIND_RESTART_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Watches one replica.
@@ -33,7 +33,12 @@ impl StalledWriter {
     }
 
     /// Fails with an error of the storage if the replica should start again.
-    pub async fn check_progress(&mut self, context: &ReplicaContext, state: &LogState) -> anyhow::Result<()> {
+    pub async fn check_progress(
+        &mut self,
+        context: &ReplicaContext,
+        state: &LogState,
+        tables: &Tables,
+    ) -> anyhow::Result<()> {
         let Some(error) = context.group.get_write_error().filter(|_| self.has_input) else {
             self.stalled_since = None;
             return Ok(());
@@ -46,8 +51,12 @@ impl StalledWriter {
                 && published.saturating_sub(first_published) >= timeout.as_millis() as u64 / 2
         };
         let is_prepared = has_missed_cuts(LONG_CALL_TIMEOUT)
-            && context.group.request_leader_snapshot(state.get_position()).await.unwrap_or(false);
-        if !is_prepared && !has_missed_cuts(BLIND_RESTART_TIMEOUT) {
+            && context.group.request_peer_snapshots(state.get_position()).await.unwrap_or(false);
+        let metadata = context.worker.control.get_metadata();
+        let has_obsolete_data = state.stages.list_stages().any(|(_, stage)| stage.lease_end < published)
+            || tables.iter().any(|(partition, _)| metadata.get_log(partition).is_none());
+        let timeout = if has_obsolete_data { LONG_CALL_TIMEOUT } else { BLIND_RESTART_TIMEOUT };
+        if !is_prepared && !has_missed_cuts(timeout) {
             return Ok(());
         }
         let message =
