@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidemark_client::concatenate_batches;
-use tidemark_protocol::peek::Peek;
+use tidemark_protocol::peek::{Peek, Reduction};
 use tidemark_repr::memory::MemoryPart;
 use tidemark_repr::work::{INLINE_QUOTA, Work, try_within_quota};
 use tidemark_repr::{Datum, Row, SqlError, SqlResult};
@@ -176,6 +176,17 @@ pub(super) async fn complete_execution(
     batch.error.map_or_else(|| Ok(batch.jobs.remove(0).execution), Err)
 }
 
+/// Gives the `peeks` with a `DISTINCT` aggregate the statement's whole limit. Its state stays on the worker.
+fn allow_distinct_state<'a>(peeks: impl IntoIterator<Item = &'a mut Peek>, context: &StatementContext<'_>) {
+    for peek in peeks {
+        if let Some(Reduction::Aggregate { aggregates, .. }) = peek.plan.as_ref().map(|plan| &plan.reduction)
+            && aggregates.iter().any(|aggregate| aggregate.is_distinct)
+        {
+            peek.max_bytes = context.memory_limit_bytes;
+        }
+    }
+}
+
 /// Sends the peeks of one round of all `jobs` at once and fills their slots.
 async fn run_fetches(
     jobs: &mut [Job<'_>],
@@ -217,6 +228,7 @@ async fn run_fetches(
             }
         }
     }
+    allow_distinct_state(&mut peeks, context);
     let rebuild_peeks = || {
         let mut peeks = Vec::new();
         for job in jobs.iter() {
@@ -225,6 +237,7 @@ async fn run_fetches(
                 fetch.build_keyed_peeks(&parameters, &job.execution.slots, max_bytes, &mut peeks).ok()?;
             }
         }
+        allow_distinct_state(peeks.iter_mut().map(|keyed| &mut keyed.peek), context);
         Some(peeks)
     };
     let batches = if peeks.is_empty() { Vec::new() } else { source.peek_all(context, peeks, &rebuild_peeks).await? };

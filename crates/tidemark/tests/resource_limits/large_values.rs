@@ -91,3 +91,14 @@ async fn a_small_worker_compiles_the_patterns_of_a_scan_once() {
         r"SELECT count(*) FILTER (WHERE name ~ '^\w{1,255}$'), count(*) FILTER (WHERE name ~ '^[0-9]+') FROM users";
     assert_eq!(query_rows(&client, sql).await, ["100000|0"]);
 }
+
+#[tokio::test]
+async fn the_state_of_a_distinct_aggregate_needs_no_memory_of_the_frontend() {
+    let limit_flag = format!("--set=frontend.memory-limit-bytes={}", LIMIT_MIB << 20);
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=1", &limit_flag]));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 1")
+        .await;
+    insert_documents(&client, "documents", 600).await;
+    assert_eq!(query_integer(&client, "SELECT count(DISTINCT body) FROM documents").await, 600);
+}
