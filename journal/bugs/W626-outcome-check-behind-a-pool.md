@@ -7,10 +7,10 @@
 **A wrong conclusion.** The first response was a paragraph in the guide, because a write that waits in the pool's queue seemed indistinguishable from another client's new statement.
 But pgbouncer restores `DateStyle` for each client, which the fix of [W625](W625-pooled-strict-client-gets-a-stale-mode.md) already uses.
 
-**Fix.** After `pg_backend_pid()`, the reported `DateStyle` has the client's first and latest identifier, and the metadata version of the first. So each session knows for
+**Fix.** After `pg_backend_pid()`, the reported `DateStyle` has the client's first and latest identifier, and the timestamp of the metadata at the first. So each session knows for
 which identifiers it acts. `pg_terminate_backend` records its argument in the metadata, and its statement waits for the publication after it has sent all its signals.
-The commit gate refuses a client with an identifier that was terminated after that version, and its session ends. The gate already reads the metadata of an
-attempt's base timestamp, so the bound on the deadline is that of a removed frontend. The list has 4,096 entries, and a client that is older than an evicted one counts as terminated.
+The commit gate refuses a client with an identifier that was terminated after that time, and its session ends. The gate already reads the metadata of an
+attempt's base timestamp, so the bound on the deadline is that of a removed frontend. The list has 4,096 entries, and a client that is older than an evicted one of its role counts as terminated.
 
 | Rejected | Reason |
 |---|---|

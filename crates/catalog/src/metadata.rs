@@ -299,7 +299,7 @@ impl Metadata {
             MetadataChange::SetPlacement(view, nodes) => self.set_placement(*view, nodes),
             MetadataChange::ChangeLayout(view, change) => self.change_layout(*view, change, timestamp),
             MetadataChange::RecordTermination(termination) => {
-                Arc::make_mut(&mut self.terminations).insert(termination, self.version);
+                Arc::make_mut(&mut self.terminations).insert(termination, timestamp);
             }
             MetadataChange::SetThrottles(..) => {}
         }

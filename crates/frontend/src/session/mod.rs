@@ -224,8 +224,8 @@ impl Session {
         };
         let has_read_process_id = self.has_read_process_id.swap(false, Ordering::Relaxed);
         if has_read_process_id {
-            let version = self.frontend.node.control.get_metadata().version;
-            self.settings.add_process_id(self.connection.get_handle().process_id, version);
+            let timestamp = self.frontend.node.control.get_metadata().timestamp;
+            self.settings.add_process_id(self.connection.get_handle().process_id, timestamp);
         }
         let have_settings_changed = self.settings.report_changes(&mut self.connection.output);
         {

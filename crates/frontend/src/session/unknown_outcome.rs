@@ -94,6 +94,11 @@ impl Session {
         self.ask_oracle().await?;
         let role_oid = if let SignalAuthority::Role(role) = &authority { Some(role.oid) } else { None };
         terminations.push(Termination { process_id, role_oid });
+        // A client is known by its session user, which the caller could become with `SET ROLE NONE`.
+        let session_oid = self.settings.bind_context.user.get_session_user().oid;
+        if role_oid.is_some_and(|oid| oid != session_oid) {
+            terminations.push(Termination { process_id, role_oid: Some(session_oid) });
+        }
         let delivery = self.frontend.sessions.send_signal(process_id, Signal::Terminate, authority);
         self.connection.wait_for(delivery).await?
     }
@@ -119,7 +124,7 @@ impl Session {
         let client = identity.map(|identity| (identity, self.settings.bind_context.user.get_session_user().clone()));
         move |metadata| {
             client.as_ref().is_some_and(|(identity, user)| {
-                metadata.terminations.may_contain(&identity.process_ids, user, identity.start_version)
+                metadata.terminations.may_contain(&identity.process_ids, user, identity.start_timestamp)
             })
         }
     }

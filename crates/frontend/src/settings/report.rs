@@ -37,25 +37,25 @@ const POOLER_ASSIGNMENT: &str = "SET DateStyle='";
 pub struct ClientIdentity {
     /// Its first and its latest result of `pg_backend_pid()`.
     pub process_ids: [i32; 2],
-    /// A metadata version from before the first.
-    pub start_version: u64,
+    /// The timestamp of a metadata version from before the first.
+    pub start_timestamp: u64,
 }
 
 impl ClientIdentity {
     fn parse(text: &str) -> Option<Self> {
-        let (process_ids, start_version) = text.split_once('@')?;
+        let (process_ids, start_timestamp) = text.split_once('@')?;
         let (first, latest) = process_ids.split_once('/')?;
         Some(Self {
             process_ids: [first.parse().ok()?, latest.parse().ok()?],
-            start_version: start_version.parse().ok()?,
+            start_timestamp: start_timestamp.parse().ok()?,
         })
     }
 }
 
 impl Settings {
-    /// Records that the client has read `process_id` while the metadata had `version`.
-    pub fn add_process_id(&mut self, process_id: i32, version: u64) {
-        let first = ClientIdentity { process_ids: [process_id; 2], start_version: version };
+    /// Records that the client has read `process_id` while the metadata had `start_timestamp`.
+    pub fn add_process_id(&mut self, process_id: i32, start_timestamp: u64) {
+        let first = ClientIdentity { process_ids: [process_id; 2], start_timestamp };
         self.client_identity.get_or_insert(first).process_ids[1] = process_id;
     }
 
@@ -113,8 +113,8 @@ impl Settings {
             _ => format!("{text}{ISOLATION_SEPARATOR}{INITIAL_ISOLATION}"),
         };
         match self.client_identity {
-            Some(ClientIdentity { process_ids: [first, latest], start_version }) => {
-                format!("{text}{IDENTITY_SEPARATOR}{first}/{latest}@{start_version}")
+            Some(ClientIdentity { process_ids: [first, latest], start_timestamp }) => {
+                format!("{text}{IDENTITY_SEPARATOR}{first}/{latest}@{start_timestamp}")
             }
             None => text,
         }

@@ -228,6 +228,20 @@ async fn a_terminated_client_of_pgbouncer_commits_in_no_other_session() {
 }
 
 #[tokio::test]
+async fn a_termination_under_set_role_applies_to_the_clients_of_the_session_user() {
+    let cluster = TestCluster::start_small();
+    let (checker, writer) = (cluster.connect(0).await, cluster.connect(0).await);
+    query_rows(&checker, "CREATE TABLE ledger (id int); CREATE ROLE ledger_owner").await;
+    // As pgbouncer does for a client that has read the identifier 7 in a session that has ended.
+    let timestamp = query_integer(&checker, "SELECT mz_now()").await;
+    query_rows(&writer, &format!("SET DateStyle='ISO, MDY, backend_pid=7/7@{timestamp}';")).await;
+    query_rows(&writer, "INSERT INTO ledger VALUES (1)").await;
+    assert_eq!(query_rows(&checker, "SET ROLE ledger_owner; SELECT pg_terminate_backend(7)").await, ["f"]);
+    writer.batch_execute("INSERT INTO ledger VALUES (2)").await.unwrap_err();
+    assert_eq!(query_rows(&checker, "RESET ROLE; TABLE ledger").await, ["1"]);
+}
+
+#[tokio::test]
 async fn a_time_zone_may_be_an_interval() {
     let (cluster, postgres) = (TestCluster::start_small(), ScratchPostgres::start().unwrap());
     let show = "SELECT current_setting('TimeZone'), timestamptz '2024-03-01 12:00Z'";
