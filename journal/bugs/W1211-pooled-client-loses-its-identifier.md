@@ -4,4 +4,6 @@
 
 **Cause.** A pooled client's identifier travels in `DateStyle`. The server takes `SET DateStyle='...'`, in exactly that spelling, for pgbouncer's change of client, and a pool that does not restore the setting never passes it on.
 
-**Status.** Open. In both cases the server receives the bytes that another client would send, so it cannot attribute the write. `tests/known_issues/pooled_outcome_check_misses_commit.py` is the expected failure.
+The check is also wrong under a third role, which may not terminate the writer ([W1281](W1281-pooled-check-under-another-role-misses-commit.md)).
+
+**Status.** Open. In the first two cases the server receives the bytes that another client would send, so it cannot attribute the write. `tests/known_issues/pooled_outcome_check_misses_commit.py` is the expected failure.

@@ -24,5 +24,13 @@ slow_sessions = [cluster.open_connection() for _ in range(1 if IS_CONTROL else 2
 for index, slow_session in enumerate(slow_sessions):
     slow_session.send_message(b"Q", QUERY.format(repeat_count=100_000).encode() + b"\0")
     assert wait_until(lambda index=index: get_buffer_bytes() > (index + 1) * 8_000_000), get_buffer_bytes()
-result = cluster.try_query(QUERY.format(repeat_count=0), timeout=5)
-exit_with_verdict([f"the third scan gives {result}"] if is_error(result) else [])
+
+
+def find_scan_error():
+    result = cluster.try_query(QUERY.format(repeat_count=0), timeout=5)
+    return result if is_error(result) else None
+
+
+# The gauge also counts other buffers, so the slow scans may not have their slots yet.
+error = wait_until(find_scan_error, 10)
+exit_with_verdict([f"the third scan gives {error}"] if error else [])
