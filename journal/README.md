@@ -426,6 +426,11 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1232: a pipeline that ends with an empty statement gets its conflict in response to Sync](bugs/C1232-empty-statement-defers-conflict.md)
 - [C1233: drops from another publication cause snapshots while a deleted membership is retained](bugs/C1233-other-publication-causes-snapshots.md)
 - [C1234: with `real_time_recency`, a statement that counts the columns of `*` fails after an upstream `ADD COLUMN`](bugs/C1234-recent-read-misses-added-column.md)
+- [C1250: two ordinary regular expressions were compiled again for each row](bugs/C1250-regex-cache-recompiles-for-each-row.md)
+- [C1251: a log that fitted the memory alone stayed down without disk space](bugs/C1251-failed-disk-replay-ends-sequential-recovery.md)
+- [C1252: a third of the frontend's limit bounds the worker's state for a `DISTINCT` aggregate](bugs/C1252-frontend-limit-bounds-worker-state.md)
+- [C1270: the first cancel request for a frontend behind a broken link is lost](bugs/C1270-cancel-is-lost-on-broken-link.md)
+- [C1280: a role without privileges disconnects the pooled clients of every other role](bugs/C1280-unprivileged-role-disconnects-pooled-clients.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -719,6 +724,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1211: the outcome check is still wrong for a pooled client that loses its `DateStyle`](bugs/W1211-pooled-client-loses-its-identifier.md)
 - [W1212: a dump omits the offset of a literal that is read with two types](bugs/W1212-dump-moves-literal-with-two-types.md)
 - [W1231: a window key that repeats a subquery key of grouping sets is not NULL in the total](bugs/W1231-window-ignores-subquery-key.md)
+- [W1281: behind pgbouncer, the outcome check misses a commit if it runs under `SET ROLE`](bugs/W1281-pooled-check-under-another-role-misses-commit.md)
+- [W1282: after pgbouncer has moved to a restored deployment, the termination of a connected client has no effect](bugs/W1282-pooled-check-after-restore-misses-commit.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
