@@ -41,8 +41,16 @@ A later comparison with `a06c800f` ran `tidemark demo --profile host --mix opera
 | Write to acknowledgment, p99 | 195, 101, 71 | 59, 67, 64 |
 | Server cores | 19.5 to 20.4 | 19.4 to 19.6 |
 
+The same comparison with `dede6509` had equal throughput and no wrong answer too. Each of its median p99 latencies and core counts is within the range of `86331099`, or below it.
+
+| Measure | `86331099` | `dede6509` |
+|---|---|---|
+| Dashboard, p99 | 9.3, 10.0, 8.6 | 7.8, 8.6, 9.0 |
+| Write to acknowledgment, p99 | 98, 76, 81 | 79, 70, 78 |
+| Server cores | 20.4, 19.1, 19.8 | 19.8, 19.8, 19.4 |
+
 ## Conclusions
 
 - **Throughput and memory show no cost.** Neither does CPU time in the earlier comparison or the first pair. The second pair differs by 1.4 cores, under unequal contention.
 - **Latency is inconclusive.** It follows the host's contention more than the build. Only the first pair had a quiet host for both builds, and it shows no cost.
-- **Sources and large transactions were not measured**, nor was any commit after `a06c800f`.
+- **Sources and large transactions were not measured**, nor was any commit after `dede6509`.
