@@ -24,7 +24,7 @@ member with the full disk, or free it.
 
 **Tests.** `consensus/tests/replication/floors.rs`.
 
-**No expected failure.** Both other members must stop after their votes and before the first entry of the new term. Signals cannot select that moment in real processes.
+**Expected failure.** `an_unwritable_member_blocks_the_election_after_an_unfinished_one`, which showed the bug in 40 of 40 runs.
 
 **A fix that was not kept.** The receiver can append in a term that no node leads: its own term number with the highest node identifier, after a check that its log does not end in a later term than the holder's.
 A test of the consensus crate, in which a leadership transfer makes the holder vote for itself, failed without that and passed with it, and so did 60 seeds, none of which filled a disk. But the relay could then truncate

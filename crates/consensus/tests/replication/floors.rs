@@ -4,6 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tidemark_repr::NodeId;
+
 use crate::blocked_syncs::block_syncs;
 use crate::cluster::{Cluster, to_node_ids, wait_until};
 
@@ -15,6 +17,40 @@ async fn the_entries_of_an_unwritable_member_are_copied_before_an_election() {
 #[tokio::test]
 async fn the_entries_of_a_member_whose_write_blocks_are_copied_before_an_election() {
     assert_election_after_disk_fault(|cluster, node| block_syncs(&cluster.get_directory(node))).await;
+}
+
+/// The expected failure of C125: another member should lead while the disk fails.
+#[tokio::test]
+async fn an_unwritable_member_blocks_the_election_after_an_unfinished_one() {
+    let mut cluster = Cluster::new(3);
+    let election_timeout = std::mem::replace(&mut cluster.options.election_timeout, Duration::from_secs(2));
+    cluster.start_members().await;
+    let mut committed = cluster.commit_entries(5).await;
+    cluster.assert_replicated(&committed).await;
+    let [holder, lagging] = cluster.get_followers(cluster.wait_for_leader().await);
+    cluster.stop_node(lagging).await;
+    committed.extend(cluster.commit_entries(5).await);
+    let emptied = (1..=3).find(|node| ![holder, lagging].contains(node)).unwrap();
+    // The holder votes for itself in a later term, in which it cannot win.
+    cluster.block_requests(holder, emptied);
+    cluster.block_requests(holder, lagging);
+    while cluster.groups[&holder].get_status().leader.is_some_and(|leader| leader.0 == emptied) {
+        cluster.groups[&emptied].transfer_leadership(NodeId(holder)).await.ok();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    cluster.stop_all().await;
+    cluster.roll_back_disk(emptied);
+
+    cluster.options.election_timeout = election_timeout;
+    cluster.start_members().await;
+    let fault_path = cluster.fail_next_segment(holder);
+    wait_until("the rejoin", || !cluster.groups[&lagging].get_status().voters.is_empty()).await;
+    cluster.unblock_requests();
+    let term = tokio::time::timeout(Duration::from_secs(5), cluster.wait_for_leader()).await.ok();
+    assert_eq!(term, None, "if C125 is fixed, remove it from issues.toml and expect this leader");
+    fs::remove_file(fault_path).unwrap();
+    committed.extend(cluster.commit_entries(1).await);
+    cluster.assert_replicated(&committed).await;
 }
 
 #[tokio::test]
