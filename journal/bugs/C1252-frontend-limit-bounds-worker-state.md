@@ -4,8 +4,8 @@
 
 **Cause.** That fix lowered a peek's `max_bytes` to what the frontend can receive. The worker applies the field to its state too.
 
-**Fix.** A peek with a `DISTINCT` aggregate has the statement's whole limit again. Only there is the state much larger than the answer.
+**Fix.** A peek whose answer is one row of scalars has the statement's whole limit again. A first version chose those with a `DISTINCT` aggregate, which caused [C1293](C1293-grouped-distinct-exceeds-frontend-limit.md).
 
-**Cost.** The answer of such a peek is allocated before the frontend can refuse it, as before C250's fix. A second limit in the request would avoid that.
+**What remains** is [C1291](C1291-frontend-limit-bounds-grouped-state.md).
 
 **Test.** `the_state_of_a_distinct_aggregate_needs_no_memory_of_the_frontend`.

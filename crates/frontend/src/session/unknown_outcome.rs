@@ -95,9 +95,11 @@ impl Session {
         let role_oid = if let SignalAuthority::Role(role) = &authority { Some(role.oid) } else { None };
         terminations.push(Termination { process_id, role_oid });
         // A client is known by its session user, which the caller could become with `SET ROLE NONE`.
-        let session_oid = self.settings.bind_context.user.get_session_user().oid;
-        if role_oid.is_some_and(|oid| oid != session_oid) {
-            terminations.push(Termination { process_id, role_oid: Some(session_oid) });
+        let (user, metadata) =
+            (self.settings.bind_context.user.get_session_user(), self.frontend.node.control.get_metadata());
+        if role_oid.is_some_and(|oid| oid != user.oid) {
+            let is_superuser = metadata.catalog.contains_role(user) && metadata.catalog.is_superuser(&user.name);
+            terminations.push(Termination { process_id, role_oid: (!is_superuser).then_some(user.oid) });
         }
         let delivery = self.frontend.sessions.send_signal(process_id, Signal::Terminate, authority);
         self.connection.wait_for(delivery).await?

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidemark_client::concatenate_batches;
+use tidemark_expr::AggregateKind;
 use tidemark_protocol::peek::{Peek, Reduction};
 use tidemark_repr::memory::MemoryPart;
 use tidemark_repr::work::{INLINE_QUOTA, Work, try_within_quota};
@@ -176,11 +177,15 @@ pub(super) async fn complete_execution(
     batch.error.map_or_else(|| Ok(batch.jobs.remove(0).execution), Err)
 }
 
-/// Gives the `peeks` with a `DISTINCT` aggregate the statement's whole limit. Its state stays on the worker.
-fn allow_distinct_state<'a>(peeks: impl IntoIterator<Item = &'a mut Peek>, context: &StatementContext<'_>) {
+/// Gives the `peeks` whose answer is one row of scalars the statement's whole limit. Their state stays on the worker.
+fn allow_aggregate_state<'a>(peeks: impl IntoIterator<Item = &'a mut Peek>, context: &StatementContext<'_>) {
     for peek in peeks {
-        if let Some(Reduction::Aggregate { aggregates, .. }) = peek.plan.as_ref().map(|plan| &plan.reduction)
-            && aggregates.iter().any(|aggregate| aggregate.is_distinct)
+        if let Some(Reduction::Aggregate { group_key, aggregates }) = peek.plan.as_ref().map(|plan| &plan.reduction)
+            && group_key.is_empty()
+            && aggregates
+                .iter()
+                .map(|aggregate| aggregate.function.kind)
+                .all(|kind| !kind.is_order_sensitive() || matches!(kind, AggregateKind::Sequential(_)))
         {
             peek.max_bytes = context.memory_limit_bytes;
         }
@@ -228,7 +233,7 @@ async fn run_fetches(
             }
         }
     }
-    allow_distinct_state(&mut peeks, context);
+    allow_aggregate_state(&mut peeks, context);
     let rebuild_peeks = || {
         let mut peeks = Vec::new();
         for job in jobs.iter() {
@@ -237,7 +242,7 @@ async fn run_fetches(
                 fetch.build_keyed_peeks(&parameters, &job.execution.slots, max_bytes, &mut peeks).ok()?;
             }
         }
-        allow_distinct_state(peeks.iter_mut().map(|keyed| &mut keyed.peek), context);
+        allow_aggregate_state(peeks.iter_mut().map(|keyed| &mut keyed.peek), context);
         Some(peeks)
     };
     let batches = if peeks.is_empty() { Vec::new() } else { source.peek_all(context, peeks, &rebuild_peeks).await? };

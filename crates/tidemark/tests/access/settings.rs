@@ -230,8 +230,13 @@ async fn a_terminated_client_of_pgbouncer_commits_in_no_other_session() {
 #[tokio::test]
 async fn a_termination_under_set_role_applies_to_the_clients_of_the_session_user() {
     let cluster = TestCluster::start_small();
-    let (checker, writer) = (cluster.connect(0).await, cluster.connect(0).await);
-    query_rows(&checker, "CREATE TABLE ledger (id int); CREATE ROLE ledger_owner").await;
+    let checker = cluster.connect(0).await;
+    query_rows(
+        &checker,
+        "CREATE TABLE ledger (id int); CREATE ROLE ledger_owner; CREATE ROLE app LOGIN; GRANT ALL ON ledger TO app",
+    )
+    .await;
+    let writer = connect_to(&cluster.get_url(0).replace("postgres@", "app@")).await;
     // As pgbouncer does for a client that has read the identifier 7 in a session that has ended.
     let timestamp = query_integer(&checker, "SELECT mz_now()").await;
     query_rows(&writer, &format!("SET DateStyle='ISO, MDY, backend_pid=7/7@{timestamp}';")).await;

@@ -101,4 +101,14 @@ async fn the_state_of_a_distinct_aggregate_needs_no_memory_of_the_frontend() {
         .await;
     insert_documents(&client, "documents", 600).await;
     assert_eq!(query_integer(&client, "SELECT count(DISTINCT body) FROM documents").await, 600);
+    assert_eq!(
+        query_integer(&client, "SELECT length(mode() WITHIN GROUP (ORDER BY body)) FROM documents").await,
+        100_000
+    );
+    for first_id in (601..2000).step_by(100) {
+        let ids = format!("generate_series({first_id}, {first_id} + 99) id");
+        query_rows(&client, &format!("INSERT INTO documents SELECT id, repeat(md5(id::text), 3125) FROM {ids}")).await;
+    }
+    assert!(!try_statement(&client, "SELECT body, count(DISTINCT id % 7) FROM documents GROUP BY 1").await);
+    assert_peak_within_cap(&cluster, "frontend-0", LIMIT_MIB);
 }
