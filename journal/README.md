@@ -420,6 +420,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1190: the resize of a primary index takes a full worker past its cap](bugs/C1190-index-resize-exceeds-the-cap.md)
 - [C1191: a start under a far lower limit exceeded the cap](bugs/C1191-replayed-truncation-exceeds-the-cap.md)
 - [C1210: a table that is dropped right after a bulk write stays on a follower's disk](bugs/C1210-table-dropped-during-bulk-write-stays-on-disk.md)
+- [C1213: a read gets 53000 without a fault under a low limit of waiting reads](bugs/C1213-read-exceeds-a-low-limit-of-parked-peeks.md)
 - [C1220: `pg_dump --quote-all-identifiers` fails](bugs/C1220-dump-with-quoted-identifiers-fails.md)
 - [C1221: a backup of a nearly full worker takes minutes](bugs/C1221-backup-of-full-worker-takes-minutes.md)
 - [C1230: the fix of W92 refuses rollups that were right](bugs/C1230-qualified-constant-key-is-refused.md)
@@ -431,6 +432,9 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1252: a third of the frontend's limit bounds the worker's state for a `DISTINCT` aggregate](bugs/C1252-frontend-limit-bounds-worker-state.md)
 - [C1270: the first cancel request for a frontend behind a broken link is lost](bugs/C1270-cancel-is-lost-on-broken-link.md)
 - [C1280: a role without privileges disconnects the pooled clients of every other role](bugs/C1280-unprivileged-role-disconnects-pooled-clients.md)
+- [C1291: a third of the frontend's limit bounds the worker's state for a grouped aggregate](bugs/C1291-frontend-limit-bounds-grouped-state.md)
+- [C1292: three large regular expressions of one statement are compiled again for each row](bugs/C1292-large-patterns-evict-each-other.md)
+- [C1293: the answer of a grouped `DISTINCT` aggregate takes a frontend past its limit](bugs/C1293-grouped-distinct-exceeds-frontend-limit.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -726,6 +730,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1231: a window key that repeats a subquery key of grouping sets is not NULL in the total](bugs/W1231-window-ignores-subquery-key.md)
 - [W1281: behind pgbouncer, the outcome check misses a commit if it runs under `SET ROLE`](bugs/W1281-pooled-check-under-another-role-misses-commit.md)
 - [W1282: after pgbouncer has moved to a restored deployment, the termination of a connected client has no effect](bugs/W1282-pooled-check-after-restore-misses-commit.md)
+- [W1290: behind pgbouncer, a superuser's outcome check under `SET ROLE` misses a commit](bugs/W1290-superuser-check-under-set-role-misses-commit.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
