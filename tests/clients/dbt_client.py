@@ -78,6 +78,25 @@ def check_retained_history(directory, connection):
     assert connection.execute(f"SELECT * FROM loads ORDER BY depot AS OF {timestamp}").fetchall() == expected
 
 
+def check_retry_without_quoting(directory, connection):
+    """Neither a retry nor a new run drops the retained history of a seed whose name is folded to lower case."""
+    project_path, seed_path = directory / "dbt_project.yml", directory / "seeds/Docks.csv"
+    project = project_path.read_text()
+    options = {"quoting": {"identifier": False}, "seeds": {"+column_types": {"id": "int"}}}
+    project_path.write_text(json.dumps(json.loads(project) | options))
+    refresh = ["seed", "--full-refresh", "-s", "Docks"]
+    seed_path.write_text("id\nnorth\n")
+    run_dbt(directory, *refresh, expected_error="north")
+    seed_path.write_text("id\n1\n")
+    connection.execute("CREATE TABLE docks (id int) WITH (RETAIN HISTORY FOR '1h')")
+    # A retry cannot tell which seeds it runs, so the history below `parcels` may be the one that it names.
+    run_dbt(directory, "retry", expected_error="and with it the retained history of")
+    run_dbt(directory, *refresh, expected_error="retained history of analytics.docks")
+    project_path.write_text(project)
+    seed_path.unlink()
+    connection.execute("DROP TABLE docks")
+
+
 def check_model_options(directory, connection):
     """The live materializations apply `sql_header` and contracts, and views lose unlisted grants."""
     header = "sql_header=\"SET TIME ZONE 'America/Chicago';\""
@@ -119,6 +138,7 @@ def main():
         assert sorted(row[1:] for row in subscriber.execute("FETCH 2 changes")) == [(-1, 35), (1, 70)]
         subscriber.commit()
         check_retained_history(directory, connection)
+        check_retry_without_quoting(directory, connection)
         check_model_options(directory, connection)
     replaced = connection.execute("SELECT name FROM tidemark.objects WHERE replaced_at IS NOT NULL").fetchall()
     assert replaced == [("loads",)], replaced

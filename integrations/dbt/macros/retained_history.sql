@@ -28,15 +28,28 @@
   {% endif %}
 {% endmacro %}
 
+{# Ignores case, because a project without `quoting` creates its relations under folded names. #}
 {% macro select_relation_rows(rows, schema, name) %}
-  {{ return(rows | selectattr('schema', 'equalto', schema) | selectattr('name', 'equalto', name) | list) }}
+  {% set matches = [] %}
+  {% for row in rows if row['schema'] | lower == schema | lower and row['name'] | lower == name | lower %}
+    {% do matches.append(row) %}
+  {% endfor %}
+  {{ return(matches) }}
+{% endmacro %}
+
+{# Returns the identifiers of the nodes to check. `dbt retry` does not reveal its selection, so there they are all seeds
+   and tests that the repeated command can run. The server protects the models. #}
+{% macro list_checked_ids() %}
+  {% if selected_resources %} {{ return(selected_resources) }} {% endif %}
+  {% set types = {'build': ['seed', 'test'], 'seed': ['seed'], 'test': ['test']}.get(flags.WHICH, []) %}
+  {{ return(graph.nodes.values() | selectattr('resource_type', 'in', types) | map(attribute='unique_id') | list) }}
 {% endmacro %}
 
 {# Fails before the first node runs if a seed, a test or a stock materialization would drop retained history. #}
 {% macro check_selected_resources() %}
-  {% if execute and flags.WHICH in ['build', 'run', 'seed', 'test', 'retry'] %}
+  {% if execute and flags.WHICH in ['build', 'run', 'seed', 'test'] %}
     {% set retained_rows = tidemark.list_retained_dependents() %}
-    {% for id in selected_resources if id in graph.nodes %}
+    {% for id in tidemark.list_checked_ids() if id in graph.nodes %}
       {% set node = graph.nodes[id] %}
       {% set materialized = node.config.materialized %}
       {% set is_full_refresh = flags.FULL_REFRESH if node.config.get('full_refresh') is none else node.config.full_refresh %}
@@ -49,8 +62,11 @@
       {% elif kept_type and is_full_refresh %}
         {% do tidemark.check_no_retained_history(rows, 'Set full_refresh: false for ' ~ node.name ~ '.') %}
       {% endif %}
-      {# An interrupted run leaves the former relation under this name, with its dependents. The next run drops it. #}
-      {% if materialized in ['view', 'table', 'incremental', 'materialized_view'] %}
+    {% endfor %}
+    {# An interrupted run leaves the former relation under this name, with its dependents. The next run drops it. #}
+    {% for id in selected_resources or graph.nodes if id in graph.nodes %}
+      {% set node = graph.nodes[id] %}
+      {% if node.config.materialized in ['view', 'table', 'incremental', 'materialized_view'] %}
         {% set rows = tidemark.select_relation_rows(retained_rows, node.schema, node.alias[:51] ~ '__dbt_backup') %}
         {% do tidemark.check_no_retained_history(rows, 'Run the models that read it first.') %}
       {% endif %}
