@@ -522,6 +522,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D1144: the rows of a table without columns do not load from a dump](bugs/D1144-dump-loses-rows-without-columns.md)
 - [D1145: an upgrade that fails a retained view loses its last times, also in its dependents](bugs/D1145-failed-upgrade-of-view-loses-last-times.md)
 - [D1160: after an eviction, the times before a rename are unreadable under both names](bugs/D1160-eviction-hides-history-before-rename.md)
+- [D1380: `dbt retry` drops retained history](bugs/D1380-dbt-retry-drops-history.md)
+- [D1381: without quoting, dbt drops the retained history below a seed with a capital letter](bugs/D1381-dbt-without-quoting-drops-history.md)
 - [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
 - [K2: damage to the last fsynced batch passes for a torn tail](bugs/K2-damaged-last-batch.md)
 - [K3: a forced rejoin of a coordinator on a rolled-back disk loses cuts](bugs/K3-forced-rejoin-on-an-old-disk.md)
