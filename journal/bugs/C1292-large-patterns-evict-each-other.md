@@ -4,4 +4,10 @@
 
 **Cause,** by reading. Their estimated sizes exceed the 16 MiB of a thread's cache, which is then cleared.
 
-**Status.** Open, and no fix was tried. `tests/known_issues/large_patterns_evict_each_other.py` is the expected failure.
+The estimate charged each copy of `\w` for the engines of the prefilter, 12 MB for such a pattern, although a pattern of that size has no prefilter and its copies share one class.
+
+**Fix.** A pattern without a prefilter counts its states and each class once. The bound of the cache is unchanged, so patterns that really take 16 MiB still evict each other.
+
+**Cost.** None.
+
+**Test.** `long_repetitions_of_a_large_class_do_not_evict_each_other`, which also checks that the estimate covers the allocated bytes.

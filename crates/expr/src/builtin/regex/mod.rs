@@ -95,7 +95,7 @@ impl Cache {
         if text_bytes > MAX_CACHED_TEXT_BYTES {
             return;
         }
-        let byte_count = text_bytes + estimate_bytes(&regex.nfa);
+        let byte_count = text_bytes + regex.estimate_retained_bytes();
         if self.compilation_count == MAX_CACHED_PATTERNS || self.exceeds_capacity(byte_count) {
             self.clear_patterns();
         }
@@ -118,7 +118,7 @@ fn measure_search<T>(search: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Returns the memory of a pattern with the automaton `nfa`, before its first search.
+/// Returns the memory of a pattern with the automaton `nfa` and a prefilter, before its first search.
 fn estimate_bytes(nfa: &Nfa) -> usize {
     STATE_BYTES * nfa.get_state_count() + RANGE_BYTES * nfa.count_ranges()
 }
@@ -151,6 +151,15 @@ impl Regex {
         check_growth(estimate_bytes(&nfa));
         let prefilter = Prefilter::build(&ast, &nfa);
         Ok(Self { nfa, root, prefilter, group_count, is_global: flags.contains('g') })
+    }
+
+    /// Only the engines of a prefilter have a copy of a class for each repetition.
+    fn estimate_retained_bytes(&self) -> usize {
+        match self.prefilter {
+            Some(_) => estimate_bytes(&self.nfa),
+            // The vector of a class can have spare capacity.
+            None => STATE_BYTES * self.nfa.get_state_count() + 4 * self.nfa.count_class_bytes(),
+        }
     }
 
     pub fn is_match(&self, text: &str) -> bool {
@@ -249,6 +258,20 @@ mod tests {
             assert!(account.get_bytes() < 20 << 20, "{} bytes after pattern {index}", account.get_bytes());
         }
         assert!(Rc::ptr_eq(&Regex::compile("a+", "").unwrap(), &Regex::compile("a+", "").unwrap()));
+    }
+
+    #[test]
+    fn long_repetitions_of_a_large_class_do_not_evict_each_other() {
+        let compile_patterns =
+            || Vec::from_iter((1..=20).map(|min| Regex::compile(&format!("^\\w{{{min},255}}$"), "").unwrap()));
+        let account = MemoryAccount::new(MemoryKind::Buffer);
+        let regexes = account.charge_allocations(compile_patterns);
+        assert!(regexes.iter().zip(compile_patterns()).all(|(first, second)| Rc::ptr_eq(first, &second)));
+        let (actual_bytes, estimated_bytes) = (account.get_bytes(), CACHE.with_borrow(|cache| cache.estimated_bytes));
+        assert!(
+            0 < actual_bytes && actual_bytes <= estimated_bytes,
+            "{actual_bytes} bytes, estimated {estimated_bytes}"
+        );
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! One run takes time proportional to the length of the text times the size of the fragment, plus one run for each
 //! lookaround constraint that it reaches at each position.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -81,6 +82,15 @@ impl Nfa {
     /// Returns the number of character ranges in all transitions.
     pub fn count_ranges(&self) -> usize {
         self.labels.iter().map(|label| if let Label::Class(class) = label { class.ranges().len() } else { 0 }).sum()
+    }
+
+    /// Returns the memory of the character classes, each of which the copies of a repetition share.
+    pub fn count_class_bytes(&self) -> usize {
+        let classes = self.labels.iter().filter_map(|label| match label {
+            Label::Class(class) => Some((Arc::as_ptr(class), size_of_val(class.ranges()))),
+            _ => None,
+        });
+        BTreeMap::from_iter(classes).into_values().sum()
     }
 
     /// Going forward, lists the ends of the matches that start with `range`. Going backward, lists the starts of
