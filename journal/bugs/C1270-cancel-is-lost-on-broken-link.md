@@ -4,4 +4,10 @@
 
 **Cause.** A dial uses a tunnel only 2 s after an earlier one has had no answer. Frontends that are up dial each other only on demand, and a signal has one attempt of 750 ms.
 
-**Status.** Open, and no fix was tried. A repeated cancel could hit the session's next statement, so the frontends should probe each other instead. `tests/known_issues/cancel_is_lost_on_broken_link.py` is the expected failure.
+**Fix.** Each frontend keeps a connection to every other one that is up, and dials again each second while it has none. So the tunnel exists before a signal needs it.
+
+**Considered.** A repeated cancel could hit the session's next statement.
+
+**Cost and limits.** One idle connection in each direction between two frontends. A signal is still lost in the first seconds of a fault, until the tunnel is open.
+
+**Test.** `the_first_signal_passes_a_broken_link_between_frontends` (fencing).

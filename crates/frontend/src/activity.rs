@@ -122,6 +122,7 @@ impl SessionRegistry {
         let (table, dead_peers) = (Mutex::new(table), Mutex::default());
         let registry = Arc::new(Self { node: node.clone(), range_start, peers, table, dead_peers });
         tidemark_runtime::spawn(probe_down_peers(Arc::downgrade(&registry)));
+        tidemark_runtime::spawn(maintain_peer_connections(Arc::downgrade(&registry)));
         let served = registry.clone();
         let handler = move |request| std::future::ready(served.answer_request(request));
         let (server, control) = (serve_requests(&node.network, Service::Frontend, handler), node.control.clone());
@@ -259,6 +260,20 @@ async fn probe_down_peers(registry: Weak<SessionRegistry>) {
         });
         let dead_peers = join_all(probes.collect::<Vec<_>>()).await.into_iter().flatten().collect();
         *registry.dead_peers.lock() = dead_peers;
+        tokio::time::sleep(BACKGROUND_INTERVAL).await;
+    }
+}
+
+/// Keeps a connection to each other frontend that is up, until `registry` is dropped. A signal has one attempt, and only a
+/// repeated dial gets a tunnel around a broken link.
+async fn maintain_peer_connections(registry: Weak<SessionRegistry>) {
+    while let Some(registry) = registry.upgrade() {
+        let (metadata, own_id) = (registry.node.control.get_metadata(), registry.node.control.get_node_id());
+        let peers =
+            metadata.list_nodes(Role::Frontend).filter(|peer| peer.id != own_id && peer.status != NodeStatus::Down);
+        let clients = Vec::from_iter(peers.map(|peer| registry.peers.get_client(&peer.address)));
+        drop(metadata);
+        join_all(clients.iter().map(|client| client.ensure_connection())).await;
         tokio::time::sleep(BACKGROUND_INTERVAL).await;
     }
 }

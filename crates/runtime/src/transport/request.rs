@@ -76,6 +76,11 @@ impl<Request: Message, Response: Message> RpcClient<Request, Response> {
         response.await.map_err(|_| RpcError::Disconnected(format!("{}: no response", self.address)))
     }
 
+    /// Opens the connection for later calls, unless it is open.
+    pub async fn ensure_connection(&self) -> Result<(), RpcError> {
+        self.open_channel().await.map(drop)
+    }
+
     /// Closes the connection once its calls have ended. A later call opens another.
     pub fn disconnect(&self) {
         self.channel.lock().take();

@@ -40,3 +40,14 @@ async fn frontends_without_a_common_replica_write_the_same_log() {
         insert_and_check_items(client, count).await;
     }
 }
+
+#[tokio::test]
+async fn the_first_signal_passes_a_broken_link_between_frontends() {
+    let mut deployment = Deployment::start(1, 1).await;
+    deployment.get_proxy("frontend-0").set_blocked_dialers(&["frontend-1"]);
+    deployment.start_process("frontend-1", &[]).await;
+    let (target, operator) = (deployment.connect("frontend-0").await, deployment.connect("frontend-1").await);
+    let process_id = query_integer(&target, "SELECT pg_backend_pid()").await;
+    deployment.wait_for_log_line("frontend-1", "the peer is reachable only through a tunnel").await;
+    assert_eq!(query_rows(&operator, &format!("SELECT pg_cancel_backend({process_id})")).await, ["t"]);
+}
