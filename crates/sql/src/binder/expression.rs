@@ -19,7 +19,10 @@ impl Binder<'_> {
         let earlier_count = self.stable_call_count;
         // With grouping sets, PostgreSQL's second evaluation of a subquery shows: it is not NULL where the key is.
         let has_sets = self.frames.last().is_some_and(|frame| frame.has_grouping_sets);
-        let value = match self.find_subquery_key(expression).filter(|key| key.is_catalog_lookup || !has_sets) {
+        let value = match self
+            .find_subquery_key(expression)
+            .filter(|key| key.is_catalog_lookup || key.is_required || !has_sets)
+        {
             Some(key) => Ok(key.column.clone()),
             None => self
                 .bind_syntax(expression)

@@ -7,7 +7,7 @@ use super::grouping::SetKey;
 use super::window::TableCall;
 use super::{Binder, Typed, has_one_representation};
 use crate::ast::{Alias, Expr, ObjectName, WindowSpec};
-use crate::logical::{ColumnId, Node, Operator, Window};
+use crate::logical::{ColumnId, ColumnSet, Node, Operator, Window};
 
 #[derive(Clone, Debug)]
 pub(super) struct ScopeColumn {
@@ -201,6 +201,10 @@ pub(super) struct SubqueryKey {
     pub column: Typed,
     /// Whether its only subqueries are the definitions of catalog functions, which are plain calls in PostgreSQL.
     pub is_catalog_lookup: bool,
+    /// The columns of the grouping's input that it reads.
+    pub input_columns: ColumnSet,
+    /// Whether every grouping set has the key, and only the key has its value after the grouping.
+    pub is_required: bool,
 }
 
 /// The state of one query level.

@@ -166,6 +166,7 @@ impl Binder<'_> {
                 let key = SetKey { id: *id, value: value.clone(), only_target: *only_target, folding: folding.clone() };
                 self.get_frame().set_keys.push(key);
             }
+            self.mark_required_subquery_keys(&keys, &sets);
         }
         let mut projection = self.bind_projection(select, order_by, &targets, &keys)?;
         let frame = self.get_frame();
@@ -184,6 +185,20 @@ impl Binder<'_> {
             node = self.build_reduce(node, keys, &sets)?;
         }
         self.attach_projection(node, projection, select.is_distinct)
+    }
+
+    /// Marks the keys with a subquery that cannot be evaluated again after the grouping, because they read an ungrouped column.
+    /// PostgreSQL reads that from any row of the group, which gives the key's value only if all of `sets` have the key and each
+    /// other key that shares a column with it.
+    fn mark_required_subquery_keys(&mut self, keys: &[Computed<'_>], sets: &[ColumnSet]) {
+        let is_in_all_sets = |id: &ColumnId| sets.iter().all(|set| set.contains(id));
+        let omitted_keys = keys.iter().filter(|key| !is_in_all_sets(&key.id));
+        let omitted_columns = ColumnSet::from_iter(omitted_keys.flat_map(|key| key.value.expression.list_columns()));
+        for key in &mut self.get_frame().subquery_keys {
+            key.is_required = key.column.expression.as_column().is_some_and(|id| is_in_all_sets(&id))
+                && key.input_columns.iter().any(|id| !is_in_all_sets(id))
+                && key.input_columns.is_disjoint(&omitted_columns);
+        }
     }
 
     /// Folds the constants among `keys` that one of `sets` omits. A stored view is not refused: it must stay readable.
@@ -342,7 +357,7 @@ impl Binder<'_> {
             };
             let source = target.map_or(Source::Syntax(expression), |index| targets[index].source.clone());
             let (step_count, earlier_count) = (self.get_frame().steps.len(), self.stable_call_count);
-            let macro_step_count = self.macro_step_count;
+            let (macro_step_count, first_reference) = (self.macro_step_count, self.references.len());
             let value = self.bind_in_clause(Clause::new("GROUP BY"), |binder| binder.bind_source(&source))?;
             let value = self.resolve_unknown(value)?;
             let first_target = targets.iter().position(|target| target.source == source);
@@ -379,10 +394,14 @@ impl Binder<'_> {
                 self.derived_names.copy_collation(&value, id);
                 let is_catalog_lookup =
                     self.get_frame().steps.len() - step_count == self.macro_step_count - macro_step_count;
+                let references = self.references[first_reference..].iter().copied();
+                let input_columns = references.filter(|id| input_columns.contains(id)).collect();
                 self.get_frame().subquery_keys.push(SubqueryKey {
                     syntax: syntax.clone(),
                     column: key,
                     is_catalog_lookup,
+                    input_columns,
+                    is_required: false,
                 });
             }
             keys.push(Computed { source, value, id, only_target, folding, is_target_reference: target.is_some() });

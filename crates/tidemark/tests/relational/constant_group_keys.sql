@@ -17,6 +17,9 @@ SELECT CASE WHEN 'a' = 'b' THEN upper(t.x) ELSE 'all' END, count(*) FROM t GROUP
 SELECT coalesce('a', to_char(n, '9')) IS NULL FROM t GROUP BY ROLLUP (coalesce('a', to_char(n, '9')));
 SELECT count(*), sum(count(*)) OVER (PARTITION BY (SELECT min(x) FROM t)) FROM t GROUP BY ROLLUP ((SELECT min(x) FROM t));
 SELECT count(*), rank() OVER (ORDER BY (SELECT x FROM t WHERE n = o.n)) FROM t o GROUP BY ROLLUP ((SELECT x FROM t WHERE n = o.n));
+SELECT (SELECT x FROM t WHERE n = o.n) IS NULL, x FROM t o GROUP BY (SELECT x FROM t WHERE n = o.n), ROLLUP (x);
+SELECT x, count((SELECT x FROM t WHERE n = o.n)) OVER () FROM t o GROUP BY (SELECT x FROM t WHERE n = o.n), ROLLUP (x);
+SELECT (SELECT x FROM t WHERE n = o.n) IS NULL, n FROM t o GROUP BY (SELECT x FROM t WHERE n = o.n), ROLLUP (n);
 -- PostgreSQL does not fold these keys.
 SELECT concat('a') IS NULL FROM t GROUP BY ROLLUP (concat('a'));
 SELECT convert_to('a', 'UTF8') IS NULL FROM t GROUP BY ROLLUP (convert_to('a', 'UTF8'));
