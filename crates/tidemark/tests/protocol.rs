@@ -484,10 +484,28 @@ async fn an_execution_without_a_description_never_has_other_columns_than_the_las
     };
     let parse = encode_parse("past", "SELECT 1, * FROM docks AS OF $1");
     assert_eq!(execute([parse, bind_later(&[0, 0])].concat(), false), ["8"]);
-    // So far the client knows no columns.
-    assert_eq!(execute(bind_earlier(&[0, 0]), false), ["3"]);
+    // The client can have the current columns from another statement with the same text, or from another session.
+    assert_eq!(execute(bind_earlier(&[0, 0]), false), ["72000"]);
     assert_eq!(execute(bind_earlier(&[0, 0]), true), ["3"]);
     assert_eq!(execute(bind_later(&[0, 0]), false), ["0A000"]);
     assert_eq!(execute(bind_earlier(&[0, 2, 0, 1, 0, 1]), false), ["0A000"]);
     assert_eq!(execute(bind_later(&[0, 0]), true), ["8"]);
+}
+
+#[tokio::test]
+async fn a_binary_copy_has_the_columns_of_a_separate_description_of_its_query() {
+    let cluster = TestCluster::start_small();
+    let (mut client, writer) = (connect_raw(&cluster), cluster.connect(0).await);
+    query_rows(&writer, "CREATE TABLE docks (id int, cost int) WITH (RETAIN HISTORY FOR '1h')").await;
+    query_rows(&writer, "INSERT INTO docks VALUES (1, 900)").await;
+    let timestamp = query_rows(&writer, "SELECT mz_now() FROM docks").await.remove(0);
+    query_rows(&writer, "ALTER TABLE docks DROP cost, ADD pallets int").await;
+    let mut list_errors = |columns: &str, format: &str| {
+        let query = format!("SELECT {columns} FROM docks AS OF {timestamp}");
+        let parse = encode_parse("", &format!("COPY ({query}) TO STDOUT (FORMAT {format})"));
+        client.list_results(&[parse, encode_message(b'B', &[&[0; 8]]), encode_execute("")])
+    };
+    assert_eq!(list_errors("*", "binary"), ["72000"]);
+    assert_eq!(list_errors("id, cost", "binary"), [""; 0]);
+    assert_eq!(list_errors("*", "csv, HEADER"), [""; 0]);
 }

@@ -86,10 +86,8 @@ impl Session {
             (PortalState::Unstarted, None) => {
                 let source = Box::pin(self.start_statement(portal, position)).await?;
                 if let Some((source, described)) = source.as_ref().zip(portal.prepared.compiled.columns.as_ref()) {
-                    if !portal.prepared.is_undescribed(position) {
-                        self.replace_description(described, &source.columns, &portal.formats)?;
-                        portal.prepared.record_description(&source.columns);
-                    }
+                    self.replace_description(described, &source.columns, &portal.formats)?;
+                    portal.prepared.record_description(&source.columns);
                     portal.actual_columns = Some(source.columns.clone());
                 }
                 source
@@ -130,8 +128,6 @@ impl Session {
             if self.may_wait_for_sources(&portal.prepared.compiled) {
                 self.wait_for_sources(&portal.prepared, position).await?;
             }
-            // A description of `EXECUTE` has the columns of its target.
-            portal.prepared.is_described.store(true, std::sync::atomic::Ordering::Relaxed);
             if self.needs_revocation_check() {
                 self.wait_and_fail_if_revoked(&portal.prepared).await?;
             }

@@ -119,7 +119,6 @@ impl Session {
                 (&portal.prepared, portal.actual_columns.as_ref(), &portal.formats)
             }
         };
-        prepared.is_described.store(true, std::sync::atomic::Ordering::Relaxed);
         let compiled = &prepared.compiled;
         match actual_columns.or(compiled.columns.as_ref()) {
             Some(columns) => self.connection.output.write_row_description(columns, formats),

@@ -36,8 +36,6 @@ pub struct Prepared {
     literals: Option<(ParameterHints, Row)>,
     /// Whether a later plan may have other result columns than `compiled`.
     pub(super) has_variable_columns: bool,
-    /// Whether the client has asked for a description of the statement or of one of its portals.
-    pub(super) is_described: AtomicBool,
     /// Whether an execution was described with other columns than those of `compiled`.
     pub(super) has_replaced_description: AtomicBool,
 }
@@ -51,7 +49,6 @@ impl Prepared {
             replacement: Mutex::default(),
             literals: None,
             has_variable_columns: false,
-            is_described: AtomicBool::default(),
             has_replaced_description: AtomicBool::default(),
         })
     }
@@ -74,7 +71,6 @@ impl Prepared {
             replacement: Mutex::new(self.get_replacement()),
             literals: self.literals.clone(),
             has_variable_columns: true,
-            is_described: AtomicBool::default(),
             has_replaced_description: AtomicBool::default(),
         }
     }
@@ -333,7 +329,6 @@ impl Session {
             replacement: Mutex::default(),
             literals,
             has_variable_columns: false,
-            is_described: AtomicBool::default(),
             has_replaced_description: AtomicBool::default(),
         }))
     }

@@ -2,11 +2,15 @@
 //!
 //! `*` can expand differently in a retry, after a wait, and at an `AS OF` time. That is invisible to a client that has not
 //! received the `RowDescription` of the execution. The message then ends the unsent output, where it is replaced.
+//!
+//! A client that asks for no description has one from an earlier `Parse`, which behind a pool can be in another session. So
+//! it gets only the columns of the first plan.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tidemark_repr::{Column, SqlResult};
+use tidemark_sql::plan::CopyFormat;
 
 use super::Session;
 use super::execute::Position;
@@ -22,11 +26,6 @@ impl Prepared {
             Action::Subscribe(plan) => plan.has_start_time(),
             _ => false,
         }
-    }
-
-    /// Returns whether this is an `AS OF` statement of the extended protocol whose client was never told of any columns.
-    pub(super) fn is_undescribed(&self, position: Position) -> bool {
-        position == Position::Extended && self.has_as_of() && !self.is_described.load(Ordering::Relaxed)
     }
 
     /// Records that the client has been told of the `actual` columns for one execution.
@@ -59,12 +58,18 @@ impl Session {
     pub(super) fn may_change_columns(&self, portal: &Portal, position: Position) -> bool {
         let compiled = &portal.prepared.compiled;
         match &compiled.columns {
-            Some(_) if portal.prepared.is_undescribed(position) => portal.formats.is_uniform(),
             Some(columns) => {
                 self.has_own_description(portal, position)
                     && self.find_unsent_description(columns, &portal.formats).is_some()
             }
-            None => matches!(compiled.action, Action::Declare { .. } | Action::CopyTo { .. }),
+            None => match &compiled.action {
+                // Binary rows have no names and no types. ADBC takes those from a description of the query alone, and then
+                // sends the `COPY` as the unnamed statement.
+                Action::CopyTo { options, .. } => {
+                    options.format != CopyFormat::Binary || position != Position::Extended || portal.has_named_statement
+                }
+                action => matches!(action, Action::Declare { .. }),
+            },
         }
     }
 
