@@ -11,7 +11,6 @@ and the value of none.
 
 **Considered.** Positions in the syntax tree would save bindings, but a bound value would have to carry them, and the second copy of a subquery that is a group key is never bound.
 
-**Cost and limits.** One binding for each such string, instead of three with an optimization each. One occurrence that is read as both `text` and `timestamptz`, as in `'2020-01-01' BETWEEN note AND at`,
-has no equivalent with an offset and stays as it is.
+**Cost and limits.** One binding for each such string, instead of three with an optimization each. One occurrence with two types remained as [W1212](W1212-dump-moves-literal-with-two-types.md).
 
 **Tests.** `a_dump_adds_an_offset_to_exactly_the_timestamptz_literals`, and the view `by_constants` of `a_dump_keeps_the_instants_of_literals_in_another_time_zone`.

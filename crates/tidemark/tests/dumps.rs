@@ -155,6 +155,8 @@ async fn a_dump_keeps_the_instants_of_literals_in_another_time_zone() {
         CREATE VIEW by_constants AS SELECT 1 AS id
             WHERE timestamptz '2020-01-01' = '2019-12-31 15:00Z' AND timestamptz '2020-01-02' = '2020-01-01 15:00Z';
         CREATE VIEW by_cast AS SELECT id FROM scans WHERE at::date = '2020-01-01 08:00'::timestamptz::date;
+        CREATE VIEW by_between AS SELECT id FROM scans WHERE '2020-01-01 08:00' BETWEEN note AND at;
+        CREATE VIEW by_items AS SELECT id FROM scans WHERE '2020-01-01 08:00' IN (note, at, '2019-01-01', to_timestamp(0));
         CREATE MATERIALIZED VIEW listed AS SELECT id FROM scans WHERE at = ANY ('{2020-01-01 08:00}')";
     query_rows(&client, schema).await;
     let path = source.get_directory().join("dump.sql").display().to_string();
@@ -163,9 +165,19 @@ async fn a_dump_keeps_the_instants_of_literals_in_another_time_zone() {
         run_program("psql", &[&url, "-Xqb", "-v", "ON_ERROR_STOP=1", "-f", &path]).unwrap();
         let (loaded, connection) = tokio_postgres::connect(&url, NoTls).await.unwrap();
         tokio::spawn(connection);
-        for view in
-            ["by_day", "by_note", "by_notes", "by_list", "by_union", "by_greatest", "by_constants", "by_cast", "listed"]
-        {
+        for view in [
+            "by_day",
+            "by_note",
+            "by_notes",
+            "by_list",
+            "by_union",
+            "by_greatest",
+            "by_constants",
+            "by_cast",
+            "by_between",
+            "by_items",
+            "listed",
+        ] {
             assert_eq!(
                 query_rows(&loaded, &format!("SET TIME ZONE 'UTC'; TABLE {view}")).await,
                 ["1"],

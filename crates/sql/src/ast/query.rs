@@ -62,6 +62,8 @@ pub(crate) enum Expr {
     InList {
         operand: Box<Expr>,
         list: Vec<Expr>,
+        /// The end of the list, which identifies it in its text.
+        end: TextOffset,
     },
     /// `left operator ANY | ALL (array)`.
     QuantifiedArray {
@@ -237,6 +239,16 @@ pub(crate) struct SelectItem {
 pub(crate) struct Alias {
     pub name: String,
     pub columns: Vec<String>,
+}
+
+/// A byte offset in the parsed text. Comparisons of syntax ignore it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TextOffset(pub usize);
+
+impl PartialEq for TextOffset {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 /// The position of a named entry of `FROM` among those of its text. Comparisons of syntax ignore it.

@@ -5,7 +5,7 @@ use tidemark_repr::{ScalarType, SqlError, SqlResult, SqlState};
 
 use super::scope::Clause;
 use super::{Binder, Typed, build_syntax_error, list_types};
-use crate::ast::Expr;
+use crate::ast::{Expr, TextOffset};
 use crate::logical::ColumnId;
 
 /// Returns the conjunction of `operands`, without a wrapper around a single one.
@@ -136,7 +136,7 @@ impl Binder<'_> {
         Ok(Typed::new_bool(ScalarExpr::Or(vec![test, reversed])))
     }
 
-    pub(super) fn bind_in_list(&mut self, operand: &Expr, list: &[Expr]) -> SqlResult<Typed> {
+    pub(super) fn bind_in_list(&mut self, operand: &Expr, list: &[Expr], end: TextOffset) -> SqlResult<Typed> {
         let operand = self.bind_fields(operand)?;
         // As in PostgreSQL, the items that name no column of this query have one common type with the operand.
         let (mut rows, mut invariant_indexes) = (Vec::new(), Vec::new());
@@ -154,6 +154,7 @@ impl Binder<'_> {
             && let Ok(common) = find_common_type("IN", &types)
             && common.to_array().is_ok()
         {
+            self.record_common_items(end, &invariant_indexes);
             let is_constant = |row: &Vec<Typed>| row[0].expression.list_columns().is_empty();
             if invariant_indexes.len() == rows.len() && rows.iter().all(is_constant) {
                 let values: Vec<_> = operand.into_iter().chain(rows.into_iter().flatten()).collect();

@@ -136,7 +136,7 @@ pub(super) fn are_equal_without_qualifiers(left: &Expr, right: &Expr) -> bool {
         (Expr::Binary { left, right, .. }, Expr::Binary { left: other_left, right: other_right, .. }) => {
             are_equal(left, other_left) && are_equal(right, other_right)
         }
-        (Expr::InList { operand, list }, Expr::InList { operand: other, list: other_list }) => {
+        (Expr::InList { operand, list, .. }, Expr::InList { operand: other, list: other_list, .. }) => {
             are_equal(operand, other) && are_all_equal(list, other_list)
         }
         (

@@ -59,7 +59,7 @@ impl Binder<'_> {
             Expr::Between { operand, low, high, is_symmetric } => {
                 self.bind_between(operand, [low, high], *is_symmetric)
             }
-            Expr::InList { operand, list } => self.bind_in_list(operand, list),
+            Expr::InList { operand, list, end } => self.bind_in_list(operand, list, *end),
             Expr::QuantifiedArray { operator, left, array, is_all } => {
                 self.bind_quantified_array(operator, left, array, *is_all)
             }

@@ -16,14 +16,23 @@ use super::Binder;
 use super::catalog_reader::CatalogReader;
 use super::stored::BindSyntax;
 use crate::BindContext;
+use crate::ast::TextOffset;
 use crate::definition::{has_local_time, list_distant_zones};
-use crate::parser::{list_string_literals, parse_expression, parse_query};
+use crate::parser::{CommonItems, list_string_literals, parse_expression, parse_query, split_comparisons};
+
+/// What one binding of a text does with its string literals.
+#[derive(Default)]
+pub(super) struct LiteralUses {
+    /// In the order of the binding.
+    conversions: Vec<LiteralConversion>,
+    common_items: CommonItems,
+}
 
 /// A conversion of a string literal to the type that its context gives it.
 #[derive(PartialEq, Eq)]
-pub(super) struct LiteralConversion {
-    pub text: String,
-    pub target: ScalarType,
+struct LiteralConversion {
+    text: String,
+    target: ScalarType,
 }
 
 impl LiteralConversion {
@@ -58,9 +67,9 @@ pub(super) fn add_expression_offsets<'a>(
     let binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
     let Some(zone) = binder.find_expression_zone(stored, bind_syntax) else { return Cow::Borrowed(&stored.sql) };
     let context = BindContext { literal_time_zone: Some(zone), ..context.clone() };
-    let rewritten = rewrite_literals(&stored.sql, zone, |sql| {
+    let rewritten = rewrite_literals(&stored.sql, false, zone, |sql| {
         let mut binder = Binder::new(CatalogReader::new(catalog, &context), &context, "");
-        binder.collect_conversions(|binder| bind_syntax(binder, &parse_expression(sql)?))
+        binder.collect_literal_uses(|binder| bind_syntax(binder, &parse_expression(sql)?))
     });
     rewritten.map_or(Cow::Borrowed(&stored.sql), Cow::Owned)
 }
@@ -70,30 +79,36 @@ pub(super) fn add_query_offsets(catalog: &Catalog, text: &str, environment: &Vie
     if list_local_times(text).is_empty() {
         return Some(text.to_owned());
     }
-    rewrite_literals(text, environment.time_zone, |sql| {
+    rewrite_literals(text, true, environment.time_zone, |sql| {
         super::dump_analysis::bind_in_view(catalog, environment, |binder| {
-            binder.collect_conversions(|binder| binder.bind_typed_query(&*parse_query(sql)?))
+            binder.collect_literal_uses(|binder| binder.bind_typed_query(&*parse_query(sql)?))
         })
     })
 }
 
 impl Binder<'_> {
-    /// Returns the conversions of string literals that `bind_text` makes, in their order.
-    fn collect_conversions<T>(
-        &mut self,
-        bind_text: impl FnOnce(&mut Self) -> SqlResult<T>,
-    ) -> SqlResult<Vec<LiteralConversion>> {
-        self.stored.literal_conversions = Some(Vec::new());
+    /// Returns what `bind_text` does with string literals. As for the types of parameters, every expression is bound on its
+    /// own, also one that repeats a group key or a result column. So the text of one literal has no effect on another.
+    fn collect_literal_uses<T>(&mut self, bind_text: impl FnOnce(&mut Self) -> SqlResult<T>) -> SqlResult<LiteralUses> {
+        (self.stored.literal_uses, self.is_inferring_types) = (Some(LiteralUses::default()), true);
         bind_text(self)?;
-        Ok(self.stored.literal_conversions.take().unwrap_or_default())
+        Ok(self.stored.literal_uses.take().unwrap_or_default())
     }
 
-    /// During [`Self::collect_conversions`], records that the untyped `value` gets the type `target`.
+    /// During [`Self::collect_literal_uses`], records that the untyped `value` gets the type `target`.
     pub(super) fn record_literal_conversion(&mut self, value: &ScalarExpr, target: ScalarType) {
-        if let Some(conversions) = &mut self.stored.literal_conversions
+        if let Some(uses) = &mut self.stored.literal_uses
             && let Some(text) = value.as_literal().and_then(|datum| datum.as_text())
         {
-            conversions.push(LiteralConversion { text: text.to_owned(), target });
+            uses.conversions.push(LiteralConversion { text: text.to_owned(), target });
+        }
+    }
+
+    /// Likewise records that the items at `indexes` of the `IN` list with `end` get one common type.
+    pub(super) fn record_common_items(&mut self, TextOffset(end): TextOffset, indexes: &[usize]) {
+        // The offsets in the body of a function that is defined in SQL belong to another text.
+        if let (Some(uses), None) = (&mut self.stored.literal_uses, &self.macro_arguments) {
+            uses.common_items.insert(end, indexes.to_vec());
         }
     }
 }
@@ -105,46 +120,63 @@ fn list_local_times(sql: &str) -> Vec<(Range<usize>, String)> {
     literals
 }
 
-/// One string can occur with several types. An occurrence gets the offset of `zone` if that changes the text of a conversion
-/// which depends on the zone, and the value of none. Returns `None` if `sql` does not bind.
+/// Returns the query or expression `sql` with the offsets of `zone`, or `None` if it does not bind.
+///
+/// `BETWEEN` and `IN` can read their operand with several types, as in `'2020-01-01' BETWEEN note AND sent_at`. If only some
+/// of those allow an offset, each comparison first gets its own copy of the operand.
 fn rewrite_literals(
     sql: &str,
+    is_query: bool,
     zone: TimeZone,
-    bind_text: impl Fn(&str) -> SqlResult<Vec<LiteralConversion>>,
+    bind_text: impl Fn(&str) -> SqlResult<LiteralUses>,
 ) -> Option<String> {
-    let conversions = bind_text(sql).ok()?;
-    // Returns `None` if the query binds in another way, because two expressions are no longer equal.
-    let check_replacements = |ranges: &[Range<usize>], literal: &str| {
+    let uses = bind_text(sql).ok()?;
+    let (rewritten, conflict_offsets) = insert_offsets(sql, &uses.conversions, zone, &bind_text);
+    if conflict_offsets.is_empty() {
+        return Some(rewritten);
+    }
+    let split_sql = split_comparisons(sql, is_query, &conflict_offsets, &uses.common_items).filter(|text| text != sql);
+    let rewrite_split =
+        |text: String| Some(insert_offsets(&text, &bind_text(&text).ok()?.conversions, zone, &bind_text).0);
+    Some(split_sql.and_then(rewrite_split).unwrap_or(rewritten))
+}
+
+/// One string can occur with several types. An occurrence in `sql` gets the offset of `zone` if that changes the text of one of
+/// `conversions` which depends on the zone, and the value of none. Also returns the byte offset of each other occurrence that
+/// may have such a conversion.
+fn insert_offsets(
+    sql: &str,
+    conversions: &[LiteralConversion],
+    zone: TimeZone,
+    bind_text: &impl Fn(&str) -> SqlResult<LiteralUses>,
+) -> (String, Vec<usize>) {
+    // Returns whether the occurrence at `range` depends on the zone, or `None` if it may and `literal` cannot replace it.
+    let check_replacement = |range: &Range<usize>, literal: &str| {
         charge_rows(sql.len());
-        let candidate = bind_text(&replace_ranges(sql, ranges.iter().map(|range| (range, literal)))).ok()?;
+        let candidate = bind_text(&replace_ranges(sql, [(range, literal)].into_iter())).ok()?.conversions;
         let changes = Vec::from_iter(conversions.iter().zip(&candidate).filter(|(old, new)| old != new));
-        (candidate.len() == conversions.len()).then(|| {
-            changes.iter().any(|(old, _)| old.depends_on_zone())
-                && changes.iter().all(|(old, new)| old.compute_value(zone) == new.compute_value(zone))
-        })
+        let is_local_time = changes.iter().any(|(old, _)| old.depends_on_zone());
+        let has_same_values = changes.iter().all(|(old, new)| old.compute_value(zone) == new.compute_value(zone));
+        (candidate.len() == conversions.len() && (has_same_values || !is_local_time)).then_some(is_local_time)
     };
     let mut occurrences = BTreeMap::<_, Vec<_>>::new();
     list_local_times(sql).into_iter().for_each(|(range, text)| occurrences.entry(text).or_default().push(range));
-    let mut replacements = BTreeMap::new();
+    let (mut replacements, mut conflict_offsets) = (BTreeMap::new(), Vec::new());
     for (text, ranges) in occurrences {
         let local_times = conversions.iter().filter(|other| other.text == text && other.depends_on_zone());
         // A string can be both a `timestamptz` and an array of them.
         for literal in BTreeSet::from_iter(local_times.filter_map(|other| other.format_with_offset(zone))) {
-            let (mut accepted, mut repeated) = (Vec::new(), Vec::new());
             for range in &ranges {
-                match check_replacements(std::slice::from_ref(range), &literal) {
-                    Some(is_accepted) => accepted.extend(is_accepted.then(|| range.clone())),
-                    None => repeated.push(range.clone()),
+                match check_replacement(range, &literal) {
+                    Some(true) => drop(replacements.insert(range.start, (range.clone(), literal.clone()))),
+                    Some(false) => {}
+                    None => conflict_offsets.push(range.start),
                 }
             }
-            // A subquery that is a group key must have the same syntax in the select list.
-            if repeated.len() > 1 && check_replacements(&repeated, &literal) == Some(true) {
-                accepted.append(&mut repeated);
-            }
-            replacements.extend(accepted.into_iter().map(|range| (range.start, (range, literal.clone()))));
         }
     }
-    Some(replace_ranges(sql, replacements.values().map(|(range, literal)| (range, literal.as_str()))))
+    conflict_offsets.retain(|offset| !replacements.contains_key(offset));
+    (replace_ranges(sql, replacements.values().map(|(range, literal)| (range, literal.as_str()))), conflict_offsets)
 }
 
 /// `replacements` are in the order of `sql`.

@@ -174,7 +174,7 @@ struct Binder<'a> {
     statement_text: &'a str,
     /// `Unknown` until a use decides the type.
     parameter_types: Vec<ScalarType>,
-    /// Whether the plan is discarded, and only `parameter_types` is used. See [`parameters`].
+    /// Whether the plan is discarded, and only the types of parameters or literals are used. See [`parameters`].
     is_inferring_types: bool,
     /// While types are inferred, the windows of the calls so far. Their keys are bound at the end of their query.
     deferred_windows: Vec<WindowSpec>,

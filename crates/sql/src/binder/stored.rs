@@ -63,7 +63,7 @@ pub(super) struct StoredState {
     /// Present only for [`super::analyze_stored_query`].
     pub analysis: Option<super::dump_analysis::QueryAnalysis>,
     /// Present only while [offsets](super::literal_offsets) are added to a text.
-    pub literal_conversions: Option<Vec<super::literal_offsets::LiteralConversion>>,
+    pub literal_uses: Option<super::literal_offsets::LiteralUses>,
     /// Whether a record can have a field of type `timestamptz`, or of its array.
     pub has_instant_field: bool,
 }

@@ -48,7 +48,7 @@ impl<'a> Parser<'a> {
                 if next == Precedence::Postfix && parser.peek() == "[" {
                     parser.record_subscripted_operand(first_index, &left);
                 }
-                left = parser.parse_infix(left, next)?;
+                left = parser.parse_infix(left, first_index, next)?;
                 if next != Precedence::Collate {
                     parser.refuse_locale_dependence(&left, earlier_counts)?;
                 }
@@ -103,12 +103,13 @@ impl<'a> Parser<'a> {
         })
     }
 
-    fn parse_infix(&mut self, left: Expr, precedence: Precedence) -> SqlResult<Expr> {
+    /// `first_index` is that of the first token of `left`.
+    fn parse_infix(&mut self, left: Expr, first_index: usize, precedence: Precedence) -> SqlResult<Expr> {
         match precedence {
             Precedence::Or => self.parse_chain(left, "or", precedence).map(Expr::Or),
             Precedence::And => self.parse_chain(left, "and", precedence).map(Expr::And),
             Precedence::Is => self.parse_is(Box::new(left)),
-            Precedence::Membership => self.parse_membership(Box::new(left)),
+            Precedence::Membership => self.parse_membership(Box::new(left), first_index),
             Precedence::TimeZone => {
                 self.expect_all(&["at", "time", "zone"])?;
                 Ok(Expr::new_call("timezone", vec![self.parse_operand(precedence)?, left]))
@@ -203,20 +204,35 @@ impl<'a> Parser<'a> {
         Ok(Expr::IsBool { operand, value }.negate_if(is_negated))
     }
 
-    fn parse_membership(&mut self, operand: Box<Expr>) -> SqlResult<Expr> {
+    fn parse_membership(&mut self, operand: Box<Expr>, first_index: usize) -> SqlResult<Expr> {
+        let (operand_range, mut item_ranges) = (self.get_consumed_range(first_index), Vec::new());
         let is_negated = self.accept("not");
         let result = match self.advance() {
             "between" => {
                 let is_symmetric = !self.accept("asymmetric") && self.accept("symmetric");
-                let low = self.parse_boxed_operand(Precedence::Membership)?;
+                let parse_bound = |parser: &mut Self| parser.parse_boxed_operand(Precedence::Membership);
+                let low = self.parse_compared_item(&mut item_ranges, parse_bound)?;
                 self.expect("and")?;
-                Expr::Between { operand, low, high: self.parse_boxed_operand(Precedence::Membership)?, is_symmetric }
+                Expr::Between {
+                    operand,
+                    low,
+                    high: self.parse_compared_item(&mut item_ranges, parse_bound)?,
+                    is_symmetric,
+                }
             }
             "in" if self.is_at_query(1) => {
                 let query = self.parse_subquery()?;
                 Expr::QuantifiedQuery { operator: "=".to_owned(), left: operand, query, is_all: false }
             }
-            "in" => Expr::InList { operand, list: self.parse_parenthesized_list(Self::parse_expression)? },
+            "in" => {
+                let parse_item =
+                    |parser: &mut Self| parser.parse_compared_item(&mut item_ranges, Self::parse_expression);
+                Expr::InList {
+                    operand,
+                    list: self.parse_parenthesized_list(parse_item)?,
+                    end: self.get_consumed_offset(),
+                }
+            }
             "like" => return self.parse_like(operand, if is_negated { "!~~" } else { "~~" }),
             "ilike" => return self.parse_like(operand, if is_negated { "!~~*" } else { "~~*" }),
             "similar" => {
@@ -231,6 +247,7 @@ impl<'a> Parser<'a> {
             }
             _ => return Err(SqlError::unsupported("OVERLAPS")),
         };
+        self.record_repeated_operand(&result, operand_range, item_ranges, is_negated);
         Ok(result.negate_if(is_negated))
     }
 

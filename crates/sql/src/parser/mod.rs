@@ -15,6 +15,7 @@ mod primary;
 mod query;
 mod referenced_names;
 mod references;
+mod repeated_operands;
 mod session;
 mod source;
 mod statement;
@@ -26,6 +27,7 @@ mod write;
 use lexer::{Token, TokenKind, Tokens};
 pub(crate) use referenced_names::{ReferencedNames, list_string_literals, list_uncast_literals};
 pub(crate) use references::{Reference, rewrite_references};
+pub(crate) use repeated_operands::{CommonItems, split_comparisons};
 use tidemark_catalog::DATABASE_NAME;
 use tidemark_repr::memory::check_copy_growth;
 use tidemark_repr::{SqlError, SqlResult, SqlState};
@@ -117,6 +119,7 @@ fn parse_completely<T>(text: &str, rule: impl FnOnce(&mut Parser<'_>) -> SqlResu
         entry_count: 0,
         references: None,
         wildcard_ranges: None,
+        repeated_operands: None,
     };
     let result = rule(&mut parser)?;
     match parser.peek_kind() {
@@ -152,6 +155,8 @@ struct Parser<'a> {
     references: Option<references::References>,
     /// See [`parse_query_with_wildcard_ranges`].
     wildcard_ranges: Option<Vec<std::ops::Range<usize>>>,
+    /// Present only for [`split_comparisons`].
+    repeated_operands: Option<Vec<repeated_operands::RepeatedOperand>>,
 }
 
 impl<'a> Parser<'a> {

@@ -124,7 +124,6 @@ fn defaults_and_checks_are_printed_with_the_present_names_of_their_relations() {
 
 #[test]
 fn a_dump_adds_an_offset_to_exactly_the_timestamptz_literals() {
-    // `$Z` is a literal that gets its offset, and `$L` the same literal without one.
     for query in [
         "SELECT timestamptz $Z = '2019-12-31 15:00Z' AND timestamptz '2020-01-02$O' = '2020-01-01 15:00Z'",
         "SELECT false AND sent_at > $Z FROM public.shipments",
@@ -134,13 +133,54 @@ fn a_dump_adds_an_offset_to_exactly_the_timestamptz_literals() {
         "SELECT (SELECT sent_at > $Z) AS a, $L AS b FROM public.shipments GROUP BY (SELECT sent_at > $Z)",
         "SELECT id::text = $L AS a, max(sent_at) > $Z AS b FROM public.shipments GROUP BY id::text = $L",
     ] {
-        let mut session = Session::new();
-        session.context.time_zone = tidemark_repr::TimeZone::from_offset(9 * 3600);
-        let query = query.replace("$L", "'2020-01-01'").replace("$Z", "'2020-01-01$O'");
-        session.execute(&format!("CREATE VIEW original AS {}", query.replace("$O", ""))).unwrap();
-        let dumped = find_text(&session, "tidemark.definitions", "qualified_definition", "SELECT");
-        assert!(dumped.contains(&query.replace("$O", " 00:00:00+09")), "{dumped}");
+        assert_dumped_query(query, query);
     }
+}
+
+#[test]
+fn a_dump_adds_offsets_to_repeated_expressions_that_have_a_string_with_two_types() {
+    for query in [
+        "SELECT id::text = $L AS a, sent_at > $Z AS b FROM public.shipments GROUP BY id::text = $L, sent_at > $Z",
+        "SELECT (SELECT id::text = $L OR sent_at > $Z) FROM public.shipments GROUP BY (SELECT id::text = $L OR sent_at > $Z)",
+        "SELECT DISTINCT id::text = $L OR sent_at > $Z FROM public.shipments ORDER BY id::text = $L OR sent_at > $Z",
+    ] {
+        assert_dumped_query(query, query);
+    }
+}
+
+#[test]
+fn a_dump_splits_the_comparisons_that_read_one_literal_with_two_types() {
+    for (condition, expected) in [
+        ("$L BETWEEN id::text AND sent_at", "($L >= (id::text) AND $Z <= (sent_at))"),
+        (
+            "$L NOT BETWEEN SYMMETRIC id::text AND sent_at",
+            "(NOT ($L >= (id::text) AND $Z <= (sent_at) OR $Z >= (sent_at) AND $L <= (id::text)))",
+        ),
+        ("$L IN (id::text, sent_at)", "($L = (id::text) OR $Z = (sent_at))"),
+        // The items without a column have a common type, which is that of the second literal.
+        ("$L NOT IN ($L, id::text, to_timestamp(0))", "(NOT ($Z IN ($Z, to_timestamp(0)) OR $L = (id::text)))"),
+        ("($L, 1) IN ((id::text, 1), (sent_at, 2))", "(($L, 1) = ((id::text, 1)) OR ($Z, 1) = ((sent_at, 2)))"),
+        (
+            "$L IN (($L IN (id::text, sent_at))::text, sent_at)",
+            "($L = ((($L = (id::text) OR $Z = (sent_at)))::text) OR $Z = (sent_at))",
+        ),
+    ] {
+        let build_query = |condition| format!("SELECT {condition} FROM public.shipments GROUP BY {condition}");
+        assert_dumped_query(&build_query(condition), &build_query(expected));
+    }
+}
+
+/// Creates a view of `query` at UTC+9, and asserts that its dump contains `expected` and binds. `$Z` is a literal that gets its
+/// offset, `$L` is the same literal without one, and `$O` is the offset.
+fn assert_dumped_query(query: &str, expected: &str) {
+    let mut session = Session::new();
+    session.context.time_zone = tidemark_repr::TimeZone::from_offset(9 * 3600);
+    let expand_literals =
+        |text: &str, offset| text.replace("$L", "'2020-01-01'").replace("$Z", "'2020-01-01$O'").replace("$O", offset);
+    session.execute(&format!("CREATE VIEW original AS {}", expand_literals(query, ""))).unwrap();
+    let dumped = find_text(&session, "tidemark.definitions", "qualified_definition", "SELECT");
+    assert!(dumped.contains(&expand_literals(expected, " 00:00:00+09")), "{dumped}");
+    session.execute(&format!("CREATE VIEW dumped AS {dumped}")).unwrap();
 }
 
 #[test]
