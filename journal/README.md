@@ -435,6 +435,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1291: a third of the frontend's limit bounds the worker's state for a grouped aggregate](bugs/C1291-frontend-limit-bounds-grouped-state.md)
 - [C1292: three large regular expressions of one statement are compiled again for each row](bugs/C1292-large-patterns-evict-each-other.md)
 - [C1293: the answer of a grouped `DISTINCT` aggregate takes a frontend past its limit](bugs/C1293-grouped-distinct-exceeds-frontend-limit.md)
+- [C1321: a correlated subquery that is a key of every grouping set gives 42803 inside an expression](bugs/C1321-subquery-key-beside-rollup.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -733,6 +734,9 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1281: behind pgbouncer, the outcome check misses a commit if it runs under `SET ROLE`](bugs/W1281-pooled-check-under-another-role-misses-commit.md)
 - [W1282: after pgbouncer has moved to a restored deployment, the termination of a connected client has no effect](bugs/W1282-pooled-check-after-restore-misses-commit.md)
 - [W1290: behind pgbouncer, a superuser's outcome check under `SET ROLE` misses a commit](bugs/W1290-superuser-check-under-set-role-misses-commit.md)
+- [W1320: a dump omits an offset in a repeated expression if another has the same string as `text`](bugs/W1320-dump-omits-offsets-in-repeated-expressions.md)
+- [W1322: asyncpg without a statement cache gets one column's values under another name from `AS OF`](bugs/W1322-undescribed-as-of-has-other-columns.md)
+- [W1323: ADBC gets one column's values under another name from `AS OF`](bugs/W1323-binary-copy-as-of-has-other-columns.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
