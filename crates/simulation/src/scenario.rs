@@ -108,6 +108,7 @@ impl Scenario {
                 retains_errors: false,
                 retains_stateless_views: false,
                 is_free_of_overload: true,
+                exceeds_parked_peeks: false,
                 checks_resume_holds: false,
                 awaits_outcome_checks: true,
             },
@@ -192,6 +193,7 @@ impl Scenario {
             backlog_row_count,
             retains_errors: rand::random(),
             retains_stateless_views: rand::random(),
+            exceeds_parked_peeks: node_flags.iter().any(|(_, flag)| flag.starts_with("--max-parked-peeks")),
             ..defaults.workload
         };
         let has_repartitioning = rand::random_bool(0.3);

@@ -30,6 +30,8 @@ pub struct WorkloadOptions {
     pub retains_stateless_views: bool,
     /// Whether the cluster is never overloaded, so that only a fault can excuse an error other than a conflict.
     pub is_free_of_overload: bool,
+    /// Whether the sessions can have more reads in flight than `--max-parked-peeks`, whose error then needs no fault.
+    pub exceeds_parked_peeks: bool,
     /// Whether replaced plain views read `counter`. The run then ends only after their holds on it, which take a minute.
     pub checks_resume_holds: bool,
     /// Whether the end of the run waits for the checks of unknown outcomes, which must succeed.
@@ -52,6 +54,7 @@ impl WorkloadOptions {
             retains_errors: true,
             retains_stateless_views: false,
             is_free_of_overload: false,
+            exceeds_parked_peeks: false,
             checks_resume_holds: false,
             awaits_outcome_checks: false,
         }

@@ -331,6 +331,9 @@ impl Session {
     pub async fn handle_failure(&self, failure: Failure, activity: Activity) {
         let is_documented = failure.is_transient() || failure.code == "72000";
         let reads_past_times = matches!(activity, Activity::HistoricalReader | Activity::CopySubscriber(_));
+        let is_configured_limit = self.recorder.options.exceeds_parked_peeks
+            && failure.code == "53000"
+            && failure.message.contains("--max-parked-peeks");
         if failure.code == UNDEFINED_TABLE {
             self.report_violation(Promise::Durability, format!("an acknowledged CREATE is not visible: {failure}"));
         } else if failure.code == Failure::MALFORMED {
@@ -343,6 +346,7 @@ impl Session {
         } else if self.recorder.expects_no_errors.load(Ordering::Relaxed)
             && failure.code != "40001"
             && !(failure.code == "72000" && reads_past_times)
+            && !is_configured_limit
         {
             self.report_violation(Promise::Availability, format!("{activity:?} failed without a fault: {failure}"));
         }
