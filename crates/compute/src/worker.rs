@@ -139,6 +139,9 @@ impl Placements {
         // Views that are placed together start at one timestamp, so their snapshots can share scans.
         let as_of = view.select_first_as_of(is_new && !id.is_copy());
         frontiers.insert_partition(view.get_partition_id(), as_of + 1);
+        if is_new {
+            frontiers.mark_first_hydration(view.get_partition_id());
+        }
         let lock = self.task_locks.get(&id).and_then(Weak::upgrade).unwrap_or_default();
         self.task_locks.insert(id, Arc::downgrade(&lock));
         let maintained_view = view.clone();

@@ -403,11 +403,13 @@ impl<Health: WorkerHealth> Review<'_, Health> {
         // The partitions of a generation start at any time up to the switch.
         let is_unread = successor.valid_from.is_some_and(|switch_time| self.oldest_read >= switch_time);
         // A former definition need never reach the switch.
-        let is_replaced =
-            self.metadata.catalog.find_generation_definition(view, oldest).is_some_and(|(end, _)| end.is_some());
+        let end = self.metadata.catalog.find_generation_definition(view, oldest).and_then(|(end, _)| end);
+        let is_replaced = end.is_some();
         let is_overloaded = self.is_behind(view, oldest) || is_replaced && self.has_stopped(view, oldest);
         // Only this generation can show that its definition is to be abandoned.
-        if is_replaced && self.is_in_first_hydration(view, oldest) && !self.is_stalled(view, oldest) {
+        if is_replaced && self.is_in_first_hydration(view, oldest) && !self.is_stalled(view, oldest)
+            || end.is_some_and(|end| self.is_awaited(view, oldest, end))
+        {
             return None;
         }
         let is_skipped = is_replaced && is_overloaded && self.may_leave_replay(view, oldest);

@@ -36,6 +36,7 @@ impl<Health: WorkerHealth> Review<'_, Health> {
         let is_replaced = self.metadata.catalog.find_generation_definition(view, oldest)?.0 == Some(end);
         (is_replaced
             && self.is_stalled(view, oldest)
+            && !self.is_awaited(view, oldest, end)
             && (!self.is_held(view, oldest) || self.is_in_first_hydration(view, oldest)))
         .then_some(end)
     }
@@ -52,13 +53,22 @@ impl<Health: WorkerHealth> Review<'_, Health> {
             || lags_by(OVERLOAD_LAG_MS) && (lags_by(HELD_STALL_LAG_MS) || !self.is_held(view, generation))
     }
 
+    /// Returns whether `generation` stays for a transaction at a time before `end` that it has yet to compute. A read that
+    /// waits for a stuck query is such a transaction too, so this ends at [`HELD_STALL_LAG_MS`].
+    pub(crate) fn is_awaited(&self, view: CollectionId, generation: &Generation, end: Timestamp) -> bool {
+        let upper = self.find_upper(view, generation);
+        self.published <= upper.saturating_add(HELD_STALL_LAG_MS)
+            && !self.has_stopped(view, generation)
+            && self.compaction.list_transaction_times().any(|timestamp| (upper..end).contains(&timestamp))
+    }
+
     /// Returns whether a partition of `generation` has failed on all its replicas.
     pub(crate) fn has_stopped(&self, view: CollectionId, generation: &Generation) -> bool {
         self.has_partition(view, generation, |replica, _| replica.is_stopped)
     }
 
     /// Returns whether `generation` still computes the snapshot at the creation of its view, with a plan that the view no
-    /// longer has. A restored view has had results before.
+    /// longer has. A restored view has had results before, and so may one whose rebuild starts at its creation.
     pub(crate) fn is_in_first_hydration(&self, view: CollectionId, generation: &Generation) -> bool {
         let catalog = &self.metadata.catalog;
         let Some((item, (_, definition))) =
@@ -71,7 +81,7 @@ impl<Health: WorkerHealth> Review<'_, Health> {
             && !catalog.is_restored_item(item)
             && plan != generation_plan
             && self.has_partition(view, generation, |replica, _| {
-                !replica.is_hydrated && !replica.is_stopped && replica.upper == item.created_at + 1
+                replica.is_first_hydration && !replica.is_stopped && replica.upper == item.created_at + 1
             })
     }
 

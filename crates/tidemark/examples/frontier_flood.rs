@@ -105,6 +105,7 @@ async fn run_worker(options: Options, control: ControlClient, advances: Advances
                     is_stopped: false,
                     hydration_lag_ms: 0,
                     skip_interval_ms: 0,
+                    is_first_hydration: false,
                 });
                 FrontierReport { exceptions: uppers.collect(), ..report }
             }

@@ -33,6 +33,8 @@ pub struct FrontierException {
     pub hydration_lag_ms: u64,
     /// Unless it is 0, the partition skips ahead to the multiples of this power of two that readers wait for.
     pub skip_interval_ms: u64,
+    /// Whether this process has had the partition since its first placement, and has never hydrated it.
+    pub is_first_hydration: bool,
 }
 
 /// The frontiers of all partitions of one worker.
@@ -318,6 +320,7 @@ mod tests {
             is_stopped: false,
             hydration_lag_ms: 0,
             skip_interval_ms: 0,
+            is_first_hydration: false,
         }];
         merger.record_report(
             NodeId(0),

@@ -21,6 +21,7 @@ struct PartitionState {
     is_in_backoff: bool,
     hydration_lag_ms: u64,
     skip_interval_ms: u64,
+    is_first_hydration: bool,
 }
 
 /// Tracks the uppers of one worker's partitions and says when a report is due.
@@ -50,6 +51,7 @@ impl WorkerFrontiers {
     /// Adds `partition`, or resets it, as hydrating. Its inputs are held at `upper - 1`.
     pub fn insert_partition(&mut self, partition: PartitionId, upper: Timestamp) {
         let is_stopped = self.partitions.get(&partition).is_some_and(|state| state.is_stopped);
+        let is_first_hydration = self.partitions.get(&partition).is_some_and(|state| state.is_first_hydration);
         self.remove_partition(partition);
         self.partitions.insert(
             partition,
@@ -61,8 +63,15 @@ impl WorkerFrontiers {
                 is_in_backoff: false,
                 hydration_lag_ms: 0,
                 skip_interval_ms: 0,
+                is_first_hydration,
             },
         );
+    }
+
+    /// Sets the [`FrontierException::is_first_hydration`] of the hydrating `partition`, until its hydration ends.
+    pub fn mark_first_hydration(&mut self, partition: PartitionId) {
+        self.partitions.entry(partition).and_modify(|state| state.is_first_hydration = true);
+        self.have_exceptions_changed = true;
     }
 
     /// Marks the hydrating `partition` as failed, until its hydration ends.
@@ -109,7 +118,7 @@ impl WorkerFrontiers {
         state.uncount(&mut self.healthy_counts);
         state.upper = upper;
         self.have_exceptions_changed |= !state.is_hydrated;
-        (state.is_hydrated, state.is_stopped) = (true, false);
+        (state.is_hydrated, state.is_stopped, state.is_first_hydration) = (true, false, false);
         state.count(&mut self.healthy_counts);
     }
 
@@ -159,6 +168,7 @@ impl WorkerFrontiers {
             is_stopped: state.is_stopped,
             hydration_lag_ms: state.hydration_lag_ms,
             skip_interval_ms: state.skip_interval_ms,
+            is_first_hydration: state.is_first_hydration,
         });
         let is_hydrated = |partition: &PartitionId| {
             self.shared.is_follower(partition) || self.partitions.get(partition).is_some_and(|state| state.is_hydrated)
@@ -216,6 +226,20 @@ mod tests {
         }
         (101..1000).step_by(10).for_each(|published| frontiers.classify_partitions(&Pace::new_for_test(published)));
         assert_eq!(frontiers.take_report().map(|report| (report.upper, report.exceptions)), Some((102, Vec::new())));
+    }
+
+    #[test]
+    fn a_first_hydration_lasts_through_retries_but_not_through_a_result() {
+        let (partition, mut frontiers) = (PartitionId::new(CollectionId(1), 0), WorkerFrontiers::default());
+        let rebuild_partition = |frontiers: &mut WorkerFrontiers| {
+            frontiers.insert_partition(partition, 1);
+            frontiers.take_report().unwrap().exceptions[0].is_first_hydration
+        };
+        assert!(!rebuild_partition(&mut frontiers));
+        frontiers.mark_first_hydration(partition);
+        assert!(rebuild_partition(&mut frontiers));
+        frontiers.advance_partition(partition, 2);
+        assert!(!rebuild_partition(&mut frontiers));
     }
 
     #[test]

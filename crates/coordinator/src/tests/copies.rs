@@ -77,6 +77,7 @@ fn a_range_retires_only_after_its_successors_have_hydrated() {
             is_stopped: false,
             hydration_lag_ms: 0,
             skip_interval_ms: 0,
+            is_first_hydration: false,
         }];
         let (metadata_version, upper) = (metadata.version, Timestamp::MAX);
         let report =

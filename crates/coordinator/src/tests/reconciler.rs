@@ -17,7 +17,15 @@ pub(super) fn build_capacity(core_mask: u64, used_millicores: u32) -> NodeCapaci
 }
 
 fn build_exception(partition: PartitionId, is_hydrated: bool) -> FrontierException {
-    FrontierException { partition, upper: 1, is_hydrated, is_stopped: false, hydration_lag_ms: 0, skip_interval_ms: 0 }
+    FrontierException {
+        partition,
+        upper: 1,
+        is_hydrated,
+        is_stopped: false,
+        hydration_lag_ms: 0,
+        skip_interval_ms: 0,
+        is_first_hydration: false,
+    }
 }
 
 impl Harness {

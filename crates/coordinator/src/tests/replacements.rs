@@ -3,6 +3,7 @@
 use tidemark_catalog::metadata::MetadataChange;
 use tidemark_catalog::{CatalogOp, HotKeys, Item, MaterializedView, Privilege, RestoreStep, StagedView, StagingOp};
 use tidemark_sql::optimizer::plan_stages;
+use tidemark_timeline::{Hold, HoldKind};
 
 use super::generations::{build_load, start_with_views};
 use super::*;
@@ -192,6 +193,7 @@ fn keeps_unhydrated_definition(mut harness: Harness, sql: &str) -> bool {
         is_stopped: false,
         hydration_lag_ms: 0,
         skip_interval_ms: 0,
+        is_first_hydration: true,
     };
     harness.exceptions.insert(nodes[0], vec![hydration]);
     harness.run_idle(1_000);
@@ -221,4 +223,38 @@ fn a_first_hydration_is_abandoned_only_for_another_plan_of_a_view_that_is_not_re
         (start_original(), "ALTER MATERIALIZED VIEW docks SET CLUSTER other"),
     ];
     assert_eq!(cases.map(|(harness, sql)| keeps_unhydrated_definition(harness, sql)), [false, true, true]);
+}
+
+#[test]
+fn a_lagging_definition_stays_for_a_transaction_at_an_uncomputed_time_until_it_is_stalled() {
+    for (has_transaction, expected) in [(false, [false, false]), (true, [true, false])] {
+        let (mut harness, _) = start_with_views(1, &[]);
+        let frontend = harness.register_node("frontend", Role::Frontend);
+        harness.execute_ddl("CREATE MATERIALIZED VIEW docks AS SELECT 1 AS id");
+        harness.run_idle(1_000);
+        let (view, upper) = (harness.get_view("docks").id, harness.commit_cut().timestamp);
+        let generation = harness.get_layout("docks").get_current().clone();
+        let (partition, nodes) = generation.list_partitions(view).next().unwrap();
+        let lag = FrontierException {
+            partition,
+            upper,
+            is_hydrated: true,
+            is_stopped: false,
+            hydration_lag_ms: 0,
+            skip_interval_ms: 0,
+            is_first_hydration: false,
+        };
+        harness.exceptions.insert(nodes[0], vec![lag]);
+        let hold = Hold::new_global(HoldKind::Transaction, harness.commit_cut().timestamp);
+        let holds = Vec::from_iter(has_transaction.then_some(hold));
+        harness.execute_ddl(&replace_docks("SELECT 2 AS id"));
+        let has_definition = [10, 7].map(|duration_seconds| {
+            for _ in 0..duration_seconds {
+                harness.send_report(frontend, Report::Holds(holds.clone()));
+                harness.run_idle(1_000);
+            }
+            harness.state.metadata.catalog.list_former_definitions(view).next().is_some()
+        });
+        assert_eq!(has_definition, expected);
+    }
 }

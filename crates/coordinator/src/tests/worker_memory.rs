@@ -23,6 +23,7 @@ impl Harness {
                             is_stopped: true,
                             hydration_lag_ms: 0,
                             skip_interval_ms: 0,
+                            is_first_hydration: false,
                         }),
                         false => free_bytes -= size,
                     }

@@ -312,6 +312,7 @@ async fn a_stream_leaves_a_replica_that_advances_but_lags() {
         is_stopped: false,
         hydration_lag_ms: 0,
         skip_interval_ms: 0,
+        is_first_hydration: false,
     };
     deployment
         .summary

@@ -37,6 +37,7 @@ const EXCEPTION: FrontierException = FrontierException {
     is_stopped: false,
     hydration_lag_ms: 24,
     skip_interval_ms: 64,
+    is_first_hydration: true,
 };
 
 fn build_statistics() -> ViewStatistics {

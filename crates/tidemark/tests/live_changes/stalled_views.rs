@@ -8,6 +8,8 @@ use crate::common::*;
 /// With 30,000 rows in `scans`, it needs 900 million evaluations.
 const SLOW_QUERY: &str = "SELECT count(*) FROM scans a JOIN scans b ON md5(md5(a.id::text || b.id)) < '0001'";
 const REPLACE_MATCHES: &str = "CREATE OR REPLACE MATERIALIZED VIEW matches AS SELECT count(*) FROM scans";
+const TWO_CLUSTERS: [&str; 5] =
+    ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=2", "--workers-per-cluster=1"];
 
 async fn start_with_flags(flags: &[&str]) -> (TestCluster, Client) {
     let topology =
@@ -63,6 +65,26 @@ async fn a_retained_view_that_has_never_hydrated_archives_an_error_and_then_its_
     assert_eq!(query_rows(&client, &format!("TABLE matches AS OF {replaced_at}")).await, ["30000"]);
     let (code, message) = query_error(&client, &format!("TABLE matches AS OF {}", created_at + 1)).await;
     assert!(code == "72000" && message.contains("was replaced before"), "{code}: {message}");
+}
+
+#[tokio::test]
+async fn a_retained_view_that_is_rebuilt_from_its_creation_keeps_its_history_through_a_replacement() {
+    let cluster = TestCluster::start(&[&TWO_CLUSTERS[..], &["--set=compute.rebuild-lookback=10m"]].concat());
+    let client = cluster.connect(0).await;
+    let schema = "CREATE TABLE scans (id int); CREATE MATERIALIZED VIEW copies IN CLUSTER cluster_1 AS TABLE scans;
+        CREATE MATERIALIZED VIEW matches IN CLUSTER cluster_0 WITH (RETAIN HISTORY FOR '1h') AS SELECT count(*) FROM copies";
+    query_rows(&client, schema).await;
+    assert_eq!(query_rows(&client, "TABLE matches").await, ["0"]);
+    cluster.get_node("compute-1").send_signal(libc::SIGSTOP);
+    cluster.get_node("compute-0").send_signal(libc::SIGKILL);
+    let inserted_at = commit_sql(&client, "INSERT INTO scans VALUES (1)").await;
+    let change = "CREATE TABLE loads AS SELECT generate_series(1, 2) AS id;
+        CREATE OR REPLACE MATERIALIZED VIEW matches AS SELECT count(*) FROM loads";
+    let replaced_at = commit_sql(&client, change).await;
+    // The leader abandons a first hydration at a lag of 15 s.
+    wait_until_rows(&client, &format!("SELECT mz_now() > {} FROM loads LIMIT 1", replaced_at + 17_000), &["t"]).await;
+    cluster.get_node("compute-1").send_signal(libc::SIGCONT);
+    assert_eq!(query_rows(&client, &format!("TABLE matches AS OF {inserted_at}")).await, ["1"]);
 }
 
 #[tokio::test]
