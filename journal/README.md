@@ -436,6 +436,9 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1292: three large regular expressions of one statement are compiled again for each row](bugs/C1292-large-patterns-evict-each-other.md)
 - [C1293: the answer of a grouped `DISTINCT` aggregate takes a frontend past its limit](bugs/C1293-grouped-distinct-exceeds-frontend-limit.md)
 - [C1321: a correlated subquery that is a key of every grouping set gives 42803 inside an expression](bugs/C1321-subquery-key-beside-rollup.md)
+- [C1383: the replacement of a view that lags by 2 s abandons the time of an open transaction](bugs/C1383-replacement-abandons-a-transaction.md)
+- [C1384: a replacement waits for the dead input of the former query](bugs/C1384-replacement-waits-for-a-dead-input.md)
+- [C1385: a worker that is killed right after the checkpoint for a dropped table keeps its segments](bugs/C1385-killed-worker-keeps-dropped-segments.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -525,6 +528,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D1160: after an eviction, the times before a rename are unreadable under both names](bugs/D1160-eviction-hides-history-before-rename.md)
 - [D1380: `dbt retry` drops retained history](bugs/D1380-dbt-retry-drops-history.md)
 - [D1381: without quoting, dbt drops the retained history below a seed with a capital letter](bugs/D1381-dbt-without-quoting-drops-history.md)
+- [D1382: a rebuild is taken for a first hydration, and its retained history is abandoned](bugs/D1382-rebuild-is-taken-for-a-first-hydration.md)
 - [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
 - [K2: damage to the last fsynced batch passes for a torn tail](bugs/K2-damaged-last-batch.md)
 - [K3: a forced rejoin of a coordinator on a rolled-back disk loses cuts](bugs/K3-forced-rejoin-on-an-old-disk.md)
