@@ -39,7 +39,7 @@ const SETTINGS: [(&str, &str); 15] = [
     ("idle_session_timeout", "0"),
     // An upstream that is decoding a large transaction of other tables answers only after half of this.
     ("wal_sender_timeout", "60s"),
-    // One connection of a snapshot can queue behind DDL that waits for another.
+    // A query can queue behind DDL that waits for another connection of this source.
     ("lock_timeout", "10s"),
 ];
 /// Versions before 17 refuse this setting at the start of a connection.
@@ -101,7 +101,7 @@ impl Sender {
     }
 }
 
-/// A session. It is unusable after any error, and after a call that was cancelled.
+/// A session. It is unusable after a call that was cancelled, and after any error until [`Client::roll_back_failed_query`].
 pub struct Client {
     pub receiver: Receiver,
     pub sender: Sender,
@@ -223,6 +223,14 @@ impl Client {
             rows.push(convert_row(&row)?);
         }
         Ok(rows)
+    }
+
+    /// Makes the session usable after the upstream has reported an error for its last query, and ends its transaction.
+    pub async fn roll_back_failed_query(&mut self) -> SqlResult<()> {
+        if self.receiver.receive_row(SILENCE_TIMEOUT).await?.is_some() {
+            return Err(build_connection_error("a failed query has returned a row"));
+        }
+        self.query_rows("ROLLBACK").await.map(drop)
     }
 
     /// Like [`Self::query_rows`], for a statement that can be silent for long. `credentials` must be those of this session.

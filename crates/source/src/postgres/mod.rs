@@ -149,10 +149,13 @@ impl<'a> Connector<'a> {
         let earlier = Publication::fetch_description(&mut exporter, self.publication).await?;
         let earlier = earlier.add_invisible_rows(&mut exporter).await?;
         // A source that cannot start must not leave a slot behind, which would keep the upstream's log.
-        tables.list_stale_tables(&earlier)?;
+        let expected_ids = &ids | &tables.list_stale_tables(&earlier)?;
+        let expected_tables = source.tables.iter().filter(|table| expected_ids.contains(&table.id));
+        let expected_tables: Vec<_> =
+            expected_tables.map(|table| earlier.require_table(&table.upstream_name)).collect::<Result<_, _>>()?;
         let (identity, _) = SystemIdentity::fetch_identity(&mut exporter).await?;
         let slot = if has_slot { format!("{slot}_{:08x}", rand::random::<u32>()) } else { slot };
-        let mut snapshot = Snapshot::create_slot(self.credentials, exporter, &slot, has_slot).await?;
+        let mut snapshot = Snapshot::create_slot(self.credentials, exporter, &slot, has_slot, &expected_tables).await?;
         if !has_slot {
             (tables.state.identity, tables.state.slot, *offset) = (identity, slot, snapshot.position);
             *last_transaction = Some(Transaction::default());

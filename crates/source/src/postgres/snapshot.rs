@@ -21,6 +21,9 @@ use crate::error::{SourceError, SourceResult, VALUE_REMEDY};
 const MAX_CONNECTION_COUNT: usize = 4;
 /// One query reads this many pages, by default 8 MiB.
 const PAGES_PER_RANGE: usize = 1024;
+/// A further connection waits this long for the lock of a table, and then leaves the range to the connection that has all locks.
+const RANGE_LOCK_TIMEOUT: &str = "100ms";
+const LOCK_NOT_AVAILABLE: SqlState = SqlState(*b"55P03");
 
 /// A transaction that sees exactly the commits before `position`.
 pub struct Snapshot {
@@ -48,6 +51,11 @@ fn format_select(table: &TableDescription) -> String {
     format!("SELECT {columns} FROM {}", format_table(table))
 }
 
+/// Returns a statement that locks `table` and its partitions. `LOCK` would need a privilege on the unpublished columns too.
+fn format_lock(table: &TableDescription) -> String {
+    format!("{} LIMIT 0;", format_select(table))
+}
+
 /// Fails unless the last result of `client` has the published columns of `table`. The upstream resolves names in its current catalog,
 /// and no lock prevents the rename of a schema.
 fn check_column_origins(client: &Client, table: &TableDescription) -> SqlResult<()> {
@@ -72,12 +80,18 @@ pub fn format_table(table: &TableDescription) -> String {
 
 impl Snapshot {
     /// Creates `slot` through `exporter`, which waits for the upstream's open writers. A temporary slot ends with the snapshot.
+    ///
+    /// A rewrite before a table is locked invalidates the snapshot, so this locks all `expected_tables` at once. It cannot do so earlier:
+    /// the slot would wait for the DDL that waits for those locks.
     pub async fn create_slot(
         credentials: &Credentials,
         mut exporter: Client,
         slot: &str,
         is_temporary: bool,
+        expected_tables: &[&TableDescription],
     ) -> SqlResult<Self> {
+        let lock_sql = String::from_iter(expected_tables.iter().map(|table| format_lock(table)));
+        let mut client = Client::connect(credentials).await?;
         let lifetime = if is_temporary { "TEMPORARY" } else { "" };
         let command = format!("CREATE_REPLICATION_SLOT {slot} {lifetime} LOGICAL pgoutput (SNAPSHOT 'export')");
         // The waits for writers are waits for locks. Each new attempt would have to wait for newer writers.
@@ -91,7 +105,8 @@ impl Snapshot {
             "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT {}",
             escape_literal(name)
         );
-        let client = import_snapshot(credentials, &import_sql).await?;
+        import_snapshot(&mut client, &import_sql).await?;
+        client.query_slow_rows(&lock_sql, credentials).await?;
         Ok(Self { client, position: Lsn::parse_text(position)?, import_sql, _exporter: exporter })
     }
 
@@ -116,9 +131,19 @@ impl Snapshot {
             let work = read_ranges(credentials.clone(), self.import_sql.clone(), ranges.clone());
             pool::spawn_task(TaskControl::new(Priority::Background), work)
         });
-        for rows in try_join_all(workers).await? {
+        let mut blocked_ranges = Vec::new();
+        for (rows, ranges) in try_join_all(workers).await? {
             changes.append_changes(rows)?;
+            blocked_ranges.extend(ranges);
         }
+        let (mut client, credentials) = (self.client, credentials.clone());
+        let read_blocked_ranges = async move {
+            for range in blocked_ranges {
+                read_range(&mut client, &credentials, range, &mut changes).await?;
+            }
+            SourceResult::Ok(changes)
+        };
+        let changes = pool::spawn_task(TaskControl::new(Priority::Background), read_blocked_ranges).await?;
         Ok((changes, watched_relations))
     }
 
@@ -148,7 +173,7 @@ impl Snapshot {
     /// Keeps DDL away from `table`, and returns the page count of its largest file. Rewrites and changes of partitions ignore
     /// snapshots, so this fails if one has happened since the slot was created.
     async fn lock_table(&mut self, table: &TableDescription) -> SqlResult<usize> {
-        self.client.query_rows(&format!("{} LIMIT 0", format_select(table))).await?;
+        self.client.query_rows(&format_lock(table)).await?;
         check_column_origins(&self.client, table)?;
         let oid = table.oid;
         let sql = format!(
@@ -183,32 +208,60 @@ fn split_table(item: &Arc<Item>, table: &TableDescription, page_count: usize) ->
     (0..page_count).step_by(PAGES_PER_RANGE).map(build_range).collect()
 }
 
-/// Returns a connection that has run `import_sql`.
-async fn import_snapshot(credentials: &Credentials, import_sql: &str) -> SqlResult<Client> {
-    let mut client = Client::connect(credentials).await?;
+async fn import_snapshot(client: &mut Client, import_sql: &str) -> SqlResult<()> {
     // If the exporting connection has ended, the upstream reports 22023, which would stop the source as an invalid value does.
-    client.query_rows(import_sql).await.map_err(|error| build_connection_error(&error.message))?;
-    Ok(client)
+    client.query_rows(import_sql).await.map(drop).map_err(|error| build_connection_error(&error.message))
 }
 
+/// Returns whether `client` has locked `table`. Otherwise it has a new transaction from `import_sql`.
+///
+/// The request queues behind DDL that waits for the end of the snapshot. The upstream cannot detect that deadlock.
+async fn try_lock_table(client: &mut Client, table: &TableDescription, import_sql: &str) -> SqlResult<bool> {
+    let lock_sql = format_lock(table);
+    let sql = format!("SET LOCAL lock_timeout = '{RANGE_LOCK_TIMEOUT}'; {lock_sql} SET LOCAL lock_timeout TO DEFAULT");
+    match client.query_rows(&sql).await {
+        Err(error) if error.state == LOCK_NOT_AVAILABLE => {
+            client.roll_back_failed_query().await?;
+            import_snapshot(client, import_sql).await.map(|()| false)
+        }
+        result => result.map(|_| true),
+    }
+}
+
+/// Takes `ranges` until none is left. Returns their rows, and the ranges whose table it could not lock.
 async fn read_ranges(
     credentials: Credentials,
     import_sql: String,
     ranges: Arc<Mutex<Vec<Range>>>,
-) -> SourceResult<Changes> {
-    let (mut client, mut changes) = (import_snapshot(&credentials, &import_sql).await?, Changes::default());
+) -> SourceResult<(Changes, Vec<Range>)> {
+    let (mut client, mut changes, mut blocked_ranges) =
+        (Client::connect(&credentials).await?, Changes::default(), Vec::new());
+    import_snapshot(&mut client, &import_sql).await?;
     loop {
-        let Some(Range { select, start, mut converter, table }) = ranges.lock().pop() else { return Ok(changes) };
-        let end = start + PAGES_PER_RANGE;
-        client.send_query(&format!("{select} AND ctid >= '({start},0)' AND ctid < '({end},0)'")).await?;
-        let mut next_row = client.receive_slow_row(&credentials).await?;
-        check_column_origins(&client, &table)?;
-        while let Some(row) = next_row {
-            let values =
-                row.ranges().map(|range| Ok(range.map_or(Value::Null, |range| Value::Text(&row.buffer()[range]))));
-            converter.insert_row(&values.collect::<Vec<_>>().map_err(build_connection_error)?, &mut changes)?;
-            drop(row);
-            next_row = client.receive_slow_row(&credentials).await?;
+        let Some(range) = ranges.lock().pop() else { return Ok((changes, blocked_ranges)) };
+        if try_lock_table(&mut client, &range.table, &import_sql).await? {
+            read_range(&mut client, &credentials, range, &mut changes).await?;
+        } else {
+            blocked_ranges.push(range);
         }
     }
+}
+
+async fn read_range(
+    client: &mut Client,
+    credentials: &Credentials,
+    Range { select, start, mut converter, table }: Range,
+    changes: &mut Changes,
+) -> SourceResult<()> {
+    let end = start + PAGES_PER_RANGE;
+    client.send_query(&format!("{select} AND ctid >= '({start},0)' AND ctid < '({end},0)'")).await?;
+    let mut next_row = client.receive_slow_row(credentials).await?;
+    check_column_origins(client, &table)?;
+    while let Some(row) = next_row {
+        let values = row.ranges().map(|range| Ok(range.map_or(Value::Null, |range| Value::Text(&row.buffer()[range]))));
+        converter.insert_row(&values.collect::<Vec<_>>().map_err(build_connection_error)?, changes)?;
+        drop(row);
+        next_row = client.receive_slow_row(credentials).await?;
+    }
+    Ok(())
 }

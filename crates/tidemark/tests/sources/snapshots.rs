@@ -10,28 +10,48 @@ async fn begin_transaction(upstream: &Upstream, sql: &str) -> Client {
 }
 
 /// Waits until an upstream session waits for the transaction of `blocker`, and returns its process identifier.
-async fn wait_for_blocked_session(upstream: &Upstream, blocker: &Client) -> String {
-    let blocker_id = query_rows(blocker, "SELECT pg_backend_pid()").await.remove(0);
-    let sql = format!("SELECT pid FROM pg_stat_activity WHERE {blocker_id} = ANY (pg_blocking_pids(pid))");
-    wait_until(async || upstream.query_rows(&sql).await.pop().ok_or(format!("no rows in {sql}"))).await
+async fn wait_for_blocked_session(blocker: &Client) -> String {
+    let sql = "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
+    wait_until(async || query_rows(blocker, sql).await.pop().ok_or(format!("no rows in {sql}"))).await
 }
 
-/// Creates the source, whose snapshot waits for the lock of the table `scans` until the returned session commits. Also returns the
-/// process identifier of the exporting connection.
-async fn start_with_locked_scans(scripts: &[&str]) -> (Fixture, Client, String) {
-    let fixture = Fixture::connect_systems(TestCluster::start_small(), Upstream::start(""), scripts).await;
+/// A source whose first snapshot is exported, and waits for a lock until `lock_holder` commits.
+struct BlockedSnapshot {
+    fixture: Fixture,
+    lock_holder: Client,
+    /// An idle upstream session.
+    session: Client,
+    /// The process identifier of the exporting connection.
+    exporter_id: String,
+}
+
+impl BlockedSnapshot {
+    /// Runs `sql` in `session`, and lets the snapshot continue once that waits for its lock of `table`.
+    async fn resume_before_statement(&self, sql: &str, table: &str) {
+        let count_waits = format!("SELECT count(*) FROM pg_locks WHERE relation = '{table}'::regclass AND NOT granted");
+        tokio::join!(query_rows(&self.session, sql), async {
+            wait_until_rows(&self.lock_holder, &count_waits, &["1"]).await;
+            query_rows(&self.lock_holder, "COMMIT").await
+        });
+    }
+}
+
+/// A lock of `pg_database` blocks only new connections, so the snapshot waits after it has locked and checked all its tables.
+async fn start_blocked_snapshot(scripts: &[&str], locked_table: &str) -> BlockedSnapshot {
+    let fixture =
+        Fixture::connect_systems(TestCluster::start_small(), Upstream::start("autovacuum = off"), scripts).await;
     let upstream = &fixture.upstream;
     // A new slot waits for two generations of writers. The third delays the snapshot's readers with its lock.
     let first_writer = begin_transaction(upstream, "SELECT pg_current_xact_id()").await;
     query_rows(&fixture.client, CREATE_SOURCE).await;
-    wait_for_blocked_session(upstream, &first_writer).await;
+    wait_for_blocked_session(&first_writer).await;
     let second_writer = begin_transaction(upstream, "SELECT pg_current_xact_id()").await;
     query_rows(&first_writer, "COMMIT").await;
-    let exporter_id = wait_for_blocked_session(upstream, &second_writer).await;
-    let lock_holder = begin_transaction(upstream, "LOCK scans").await;
+    let exporter_id = wait_for_blocked_session(&second_writer).await;
+    let lock_holder = begin_transaction(upstream, &format!("LOCK {locked_table}")).await;
     query_rows(&second_writer, "COMMIT").await;
-    assert_ne!(wait_for_blocked_session(upstream, &lock_holder).await, exporter_id);
-    (fixture, lock_holder, exporter_id)
+    assert_ne!(wait_for_blocked_session(&lock_holder).await, exporter_id);
+    BlockedSnapshot { fixture, lock_holder, session: first_writer, exporter_id }
 }
 
 #[tokio::test]
@@ -46,16 +66,13 @@ async fn a_snapshot_has_no_rows_of_a_table_that_briefly_took_the_name_or_became_
         "ALTER SCHEMA live RENAME TO old; ALTER SCHEMA staging RENAME TO live; ALTER SCHEMA old RENAME TO staging";
     let attach = "ALTER TABLE live.loads ATTACH PARTITION staging.loads FOR VALUES FROM (100) TO (200)";
     for (change, reversal) in [(swap, swap), (attach, "ALTER TABLE live.loads DETACH PARTITION staging.loads")] {
-        let (fixture, lock_holder, _) = start_with_locked_scans(&[setup]).await;
-        fixture.upstream.query_rows(change).await;
+        let snapshot = start_blocked_snapshot(&[setup], "pg_database").await;
+        let BlockedSnapshot { fixture, session: catalog_holder, .. } = &snapshot;
+        query_rows(catalog_holder, change).await;
         // This lock is granted when the snapshot ends, and delays the next check of the catalog.
-        let (catalog_holder, _) = tokio::join!(begin_transaction(&fixture.upstream, "LOCK pg_enum"), async {
-            let count_waits = "SELECT count(*) FROM pg_locks WHERE relation = 'pg_enum'::regclass AND NOT granted";
-            wait_until_rows(&lock_holder, count_waits, &["1"]).await;
-            query_rows(&lock_holder, "COMMIT").await
-        });
-        wait_for_blocked_session(&fixture.upstream, &catalog_holder).await;
-        query_rows(&catalog_holder, &format!("{reversal}; COMMIT")).await;
+        snapshot.resume_before_statement("BEGIN; LOCK pg_enum", "pg_enum").await;
+        wait_for_blocked_session(catalog_holder).await;
+        query_rows(catalog_holder, &format!("{reversal}; COMMIT")).await;
         assert_eq!(query_rows(&fixture.client, "TABLE loads").await, ["1"], "after {change}");
     }
 }
@@ -64,11 +81,38 @@ async fn a_snapshot_has_no_rows_of_a_table_that_briefly_took_the_name_or_became_
 #[ignore = "needs PostgreSQL"]
 async fn a_snapshot_starts_again_if_its_exporting_connection_ends() {
     let scripts = [DOCKS, "CREATE TABLE scans (id int PRIMARY KEY)", PUBLISH_ALL];
-    let (fixture, lock_holder, exporter_id) = start_with_locked_scans(&scripts).await;
+    let BlockedSnapshot { fixture, lock_holder, exporter_id, .. } = start_blocked_snapshot(&scripts, "scans").await;
     let upstream = &fixture.upstream;
     assert_eq!(upstream.query_rows(&format!("SELECT pg_terminate_backend({exporter_id}, 60000)")).await, ["t"]);
     query_rows(&lock_holder, "COMMIT").await;
     fixture.check_change("UPDATE docks SET load = load + 1", "TABLE docks").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_rewrite_waits_for_a_snapshot_and_does_not_fail_it() {
+    let scans = "CREATE TABLE scans AS SELECT generate_series(1, 3) AS id; CREATE TABLE gates AS TABLE scans";
+    // The first lock delays the description of the tables, and the second the connections that read them.
+    for (locked_table, rewrite) in
+        [("pg_enum", "TRUNCATE docks"), ("pg_database", "ALTER TABLE docks ALTER load TYPE bigint")]
+    {
+        let snapshot = start_blocked_snapshot(&[DOCKS, scans, PUBLISH_ALL], locked_table).await;
+        snapshot.resume_before_statement(rewrite, "docks").await;
+        let fixture = &snapshot.fixture;
+        fixture.check_change("INSERT INTO docks VALUES (3, 30)", "TABLE docks; TABLE scans; TABLE gates").await;
+        assert_eq!(fixture.count_failures().await, 0.0, "with {rewrite}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_snapshot_commits_the_rows_of_a_table_that_ddl_waits_for() {
+    let scans = "CREATE TABLE scans AS SELECT generate_series(1, 3) AS id";
+    let snapshot = start_blocked_snapshot(&[DOCKS, scans, PUBLISH_ALL], "pg_database").await;
+    snapshot.resume_before_statement("ALTER TABLE docks ALTER load SET DEFAULT 0", "docks").await;
+    let fixture = &snapshot.fixture;
+    fixture.check_change("", "TABLE docks; TABLE scans").await;
+    assert_eq!((fixture.count_table_snapshots().await, fixture.count_failures().await), (2.0, 0.0));
 }
 
 #[tokio::test]
