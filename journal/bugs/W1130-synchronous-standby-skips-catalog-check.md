@@ -16,6 +16,6 @@
 **Fix.** The check waits for a transaction with `ACCESS EXCLUSIVE` on a followed table or partition. Meanwhile the source reports no flushed position, so the upstream selects its next standby.
 
 **Cost.** Such a commit, and all behind it, wait up to about a second longer. Without another standby they wait until `pg_cancel_backend`, and the source is `stalled` with that remedy; the original script therefore
-hangs in its commit. That includes a `TRUNCATE`. Such an upstream already stopped committing during each snapshot and each outage of the source.
+hangs in its commit. That includes a `TRUNCATE`. C1361 has narrowed the wait to locks with DDL. Such an upstream already stopped committing during each snapshot and each outage of the source.
 
 **Test.** `a_synchronous_standby_commits_no_row_that_follows_a_changed_key` in `crates/tidemark/tests/sources/reverted_changes.rs`. It fails on a06c800f.

@@ -72,6 +72,8 @@ impl<'a> Committer<'a> {
     }
 
     async fn commit_batch(&mut self, batch: Batch) -> SourceResult<()> {
+        let is_stalled = batch.is_behind && self.progress.offset.as_ref() == Some(&batch.offset);
+        let error = self.progress.error.clone().filter(|_| is_stalled);
         let Batch { snapshots, mut changes, offset, upstream_time_us, last_transaction, state, mut operations, .. } =
             batch;
         if let Some(snapshots) = snapshots {
@@ -116,7 +118,7 @@ impl<'a> Committer<'a> {
             self.commit_request(std::mem::take(&mut request), self.progress.clone()).await?;
         }
         let (epoch, offset, upstream_time_us) = (self.progress.epoch, Some(offset), Some(upstream_time_us));
-        let progress = Progress { epoch, offset, upstream_time_us, error: None, last_transaction, lacks_last_column };
+        let progress = Progress { epoch, offset, upstream_time_us, error, last_transaction, lacks_last_column };
         self.commit_request(request, progress).await?;
         metrics::counter!("tidemark_source_changes_total", "source" => name.clone())
             .increment(row_counts.values().sum());

@@ -85,13 +85,22 @@ impl Visibility {
     }
 }
 
-/// Lists the transactions with an exclusive lock on one of `table_oids`. A commit keeps its locks while it waits for a standby.
+/// Lists the transactions with an exclusive lock on one of `table_oids` whose definition may have an invisible successor. A commit keeps
+/// its locks while it waits for a standby.
+///
+/// DDL that changes a name, column, key or file, or removes a partition, sets the `xmax` of a visible catalog row. `LOCK TABLE` does not.
 async fn list_altering_transactions(client: &mut Client, table_oids: &[u32]) -> SqlResult<Vec<String>> {
     let oids = Vec::from_iter(table_oids.iter().map(u32::to_string)).join(",");
     let sql = format!(
         "WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
          SELECT transactionid FROM locks WHERE locktype = 'transactionid' AND virtualtransaction IN (
-             SELECT virtualtransaction FROM locks WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation' AND relation = ANY ('{{{oids}}}')
+             SELECT virtualtransaction FROM locks
+             WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation' AND relation = ANY ('{{{oids}}}') AND EXISTS (
+                 SELECT FROM pg_class WHERE oid = relation AND xmax <> '0'
+                 UNION ALL SELECT FROM pg_attribute WHERE attrelid = relation AND xmax <> '0'
+                 UNION ALL SELECT FROM pg_index WHERE indrelid = relation AND xmax <> '0'
+                 UNION ALL SELECT FROM pg_inherits WHERE xmax <> '0'
+             )
          )"
     );
     Ok(client.query_rows(&sql).await?.concat())

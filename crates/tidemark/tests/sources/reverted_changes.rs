@@ -473,3 +473,60 @@ async fn a_synchronous_standby_commits_no_row_that_follows_a_changed_key() {
     fixture.wait_for_error("stopped", &["primary key"]).await;
     assert_eq!(query_rows(&fixture.cluster.connect(0).await, "TABLE docks ORDER BY id").await, ["1|12", "2|22"]);
 }
+
+/// Makes the source of `fixture` the only synchronous standby, and returns an upstream session.
+async fn make_source_synchronous(fixture: &Fixture) -> Client {
+    let upstream = fixture.upstream.connect().await;
+    query_rows(&upstream, "ALTER SYSTEM SET synchronous_standby_names = '*'").await;
+    fixture.upstream.run_control(&["reload"]);
+    wait_until_rows(&upstream, "SELECT sync_state FROM pg_stat_replication WHERE flush_lsn IS NOT NULL", &["sync"])
+        .await;
+    upstream
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn the_only_synchronous_standby_confirms_a_commit_that_has_only_locked_its_table() {
+    let fixture = Fixture::start(&[DOCKS, PUBLISH_ALL]).await;
+    let upstream = make_source_synchronous(&fixture).await;
+    // The first change of a table has a `Relation` message.
+    let commit = query_rows(&upstream, "LOCK docks; INSERT INTO docks VALUES (3, 30)");
+    tokio::time::timeout(crate::common::TIMEOUT, commit).await.expect("the source has not confirmed the commit");
+    fixture.check_change("", "TABLE docks").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn the_only_synchronous_standby_stays_stalled_before_a_commit_with_ddl() {
+    let table = "CREATE TABLE docks (id int PRIMARY KEY, load int NOT NULL); ALTER TABLE docks REPLICA IDENTITY FULL";
+    for ddl in [
+        "ALTER TABLE docks DROP CONSTRAINT docks_pkey",
+        "SAVEPOINT renaming; ALTER TABLE docks RENAME load TO weight; RELEASE renaming",
+        "TRUNCATE docks",
+    ] {
+        let fixture = Fixture::start(&[table, PUBLISH_ALL]).await;
+        let (upstream, reader) = (make_source_synchronous(&fixture).await, fixture.cluster.connect(0).await);
+        let check_status = async {
+            // Only a check that waits for a commit runs this query.
+            let sessions =
+                "FROM pg_stat_activity WHERE application_name = 'tidemark' AND query LIKE '%pg_current_xact_id%'";
+            let (observer, count_sessions) = (fixture.upstream.connect().await, format!("SELECT count(*) {sessions}"));
+            // The second failure is at the offset that precedes the commit.
+            for _ in 0..2 {
+                wait_until_rows(&observer, &format!("SELECT pg_terminate_backend(pid, 60000) {sessions}"), &["t"])
+                    .await;
+            }
+            wait_until_rows(&observer, &count_sessions, &["1"]).await;
+            for _ in 0..10 {
+                let actual = query_rows(&reader, "SELECT status FROM tidemark.sources; TABLE docks").await;
+                assert_eq!(actual, ["stalled"], "after {ddl}");
+                tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            }
+        };
+        let commit = format!("BEGIN; {ddl}; INSERT INTO docks VALUES (1, 1); COMMIT");
+        tokio::select! {
+            result = upstream.batch_execute(&commit) => panic!("the commit of {ddl} has ended with {result:?}"),
+            () = check_status => {}
+        }
+    }
+}
