@@ -7,4 +7,4 @@ Only builds with overflow checks panic. A release build wraps to 0, and finds no
 
 **Fix.** It compares the timestamps before it adds. `ChangeSpill` and `maintenance.rs` use the same value, and compare it first. **Cost:** none.
 
-**Test.** `a_dropped_table_has_no_changes_to_evict`. The tester's script on real processes passes too.
+**Test.** `a_dropped_table_has_no_changes_to_evict`, which panics with the overflow without the fix. The tester's script on real processes passes too.

@@ -8,3 +8,4 @@ The checkpoint for dropped tables was then not due, and the space stayed in use 
 **Fix.** A detached partition is counted when its bulk write ends, with its deferred writes. **Cost:** none.
 
 **Test.** `a_table_that_is_dropped_during_a_bulk_write_reports_its_bytes`, and the two tests of `last_history_copies.rs` that truncate their log, which meet the race only on a busy machine.
+The first fails if `attach_partitions` counts nothing. Only the others cover the caller that adds those bytes.

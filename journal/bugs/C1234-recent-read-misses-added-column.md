@@ -8,4 +8,4 @@
 
 **Fix.** It waits after every error of the classes 22 and 42, except a missing table or privilege. **Cost:** with `real_time_recency`, more errors take one wait for the upstream.
 
-**Test.** `recency_covers_the_number_of_columns` in `crates/tidemark/tests/sources/read_waits.rs`.
+**Test.** `recency_covers_the_number_of_columns` in `crates/tidemark/tests/sources/read_waits.rs`. With the former list of errors, it fails with 42P10.

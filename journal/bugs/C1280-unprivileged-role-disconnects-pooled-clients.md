@@ -6,4 +6,4 @@
 
 **Fix.** It has one for each role, and evicts from the role with the most entries. **Cost:** an insertion into a full list counts its 4,096 entries.
 
-**Test.** `the_calls_of_one_role_end_no_client_of_another`.
+**Test.** `the_calls_of_one_role_end_no_client_of_another`. It fails with one time of eviction for all roles.

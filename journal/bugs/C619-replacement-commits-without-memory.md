@@ -8,7 +8,8 @@
 
 **Fix.** Only the leader approves, from the old generation's own reports ([C618](C618-stuck-view-cannot-be-replaced.md)). Every exceeded limit of a staged partition fails the statement.
 
-**Test.** `live_changes/stalled_views.rs`, `a_replacement_without_memory_for_the_old_rows_leaves_the_view_serving`. It uses `--total-view-memory-limit-bytes`, because the outcome under `--memory-limit-bytes` depends on timing. On 86331099 its statement hangs. No deterministic test covers the failure of the stream itself.
+**Test.** `live_changes/stalled_views.rs`, `a_replacement_without_memory_for_the_old_rows_leaves_the_view_serving`. It uses `--total-view-memory-limit-bytes`, because the outcome under `--memory-limit-bytes` depends on timing. On 86331099 its statement hangs. It also hangs if a staged partition does not report its exceeded limit.
+It still passes if a failed stream approves the commit again, and no deterministic test covers that failure.
 
 **Cost.** None.
 
@@ -22,6 +23,6 @@ served. The logs of that run are not kept, and three later runs did not show it:
 **Fix.** A pending build that receives its snapshots fails after 0.5 s above the limit, and one that computes fails by its own checks. Serving views stop only 5 s into such a shortage, or 2 steps above the limit.
 An ended generation without retained history stops first.
 
-**Test.** `a_shortage_stops_a_pending_build_before_a_serving_view` (`view_memory.rs`). No test covers the order of ended generations.
+**Test.** `a_shortage_stops_a_pending_build_before_a_serving_view` (`view_memory.rs`), which fails without the longer tolerance. No test covers the registration in `view.rs`, or the order of ended generations.
 
 **Cost.** In a shortage, a transaction from before a replacement can get 53200 where a larger view would have stopped.

@@ -17,4 +17,4 @@ old prepare, whose writes conflict with the reads of the new one.
 deadlines, and answers such a copy as aborted. A copy names its term, so a later leader needs no such list. It costs about 1 MiB per log at most.
 
 **Tests.** `a_commit_does_not_conflict_with_its_own_expired_attempt` failed without the first fix. It depends on a race to fail, but not to pass.
-Its script had no conflict in 6 pauses on the fixed build. `a_prepare_that_its_abort_has_overtaken_does_not_conflict_with_the_next_attempt` (ingest) covers the second, and was not run without it.
+Its script had no conflict in 6 pauses on the fixed build. `a_prepare_that_its_abort_has_overtaken_does_not_conflict_with_the_next_attempt` (ingest) covers the second, and fails without it.

@@ -16,4 +16,5 @@
 dataflows rely on one encoding per column. Keeping the integer type here would give other answers for a division.
 
 Dropping the column here and adding it with the new type was considered too. It would change the order of the columns, cannot work for a key, and would break each dependent view and index.
+The guide lists this change among those that stop a source, so no promise is broken.
 `tests/known_issues/numeric_column_stops_source.py` is the expected failure.

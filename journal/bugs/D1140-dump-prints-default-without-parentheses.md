@@ -12,3 +12,4 @@ table's rows too. A default such as `true AND false` that 86331099 had stored fa
 **Cost.** `pg_get_expr` and `information_schema.columns` print those defaults in parentheses, as PostgreSQL does.
 
 **Tests.** `a_dump_has_the_grammar_of_postgresql_and_the_types_of_the_original`, which loads into both systems, and `a_default_of_an_earlier_release_is_printed_in_parentheses`.
+Both fail if `format_portable_default` adds no parentheses, the first with PostgreSQL's syntax error.

@@ -12,3 +12,4 @@
 nothing. A new view from that text has the same values as `numeric`.
 
 **Tests.** `a_dump_keeps_the_column_types_of_a_view_whose_input_was_widened` and `a_dump_has_the_grammar_of_postgresql_and_the_types_of_the_original`.
+Both fail without the casts, the second with 2.5 for an integer division.
