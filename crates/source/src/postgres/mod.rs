@@ -167,6 +167,8 @@ impl<'a> Connector<'a> {
         publication.copy_invisible_rows(&earlier);
         ids.extend(tables.list_stale_tables(&publication)?);
         let definitions = tables.adopt_definitions(&publication, |id| ids.contains(&id))?;
+        // These definitions hold at `position`. Those of a later check would delay the snapshot, until steady DDL has outdated it.
+        tables.adopt_definitions(&publication, |id| !ids.contains(&id))?;
         tracing::info!(source = source.name, table_count = ids.len(), %position, "reading a snapshot of the upstream");
         metrics::counter!("tidemark_source_table_snapshots_total", "source" => source.name.clone())
             .increment(ids.len() as u64);

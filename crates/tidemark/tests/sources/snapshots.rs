@@ -164,11 +164,17 @@ async fn snapshots_commit_while_steady_ddl_outdates_each_one() {
         END LOOP; END $$"
     );
     let (session, client) = (fixture.upstream.connect().await, fixture.cluster.connect(0).await);
+    let follow_orders = async {
+        wait_until_rows(&client, "SELECT count(*) > 100 FROM orders", &["t"]).await;
+        let change = "ALTER TABLE orders ADD priority int DEFAULT 1; INSERT INTO orders VALUES (0, 2)";
+        fixture.upstream.query_rows(change).await;
+        wait_until_rows(&client, "SELECT * FROM orders WHERE id <= 1 ORDER BY id", &["0|2", "1|1"]).await;
+    };
     tokio::select! {
         result = session.batch_execute(&endless_ddl) => panic!("the DDL has ended with {result:?}"),
-        () = wait_until_rows(&client, "SELECT count(*) > 100 FROM orders", &["t"]) => {}
+        () = follow_orders => {}
     }
-    fixture.check_change("", "TABLE fields").await;
+    fixture.check_change("", "TABLE fields; TABLE orders").await;
 }
 
 #[tokio::test]
