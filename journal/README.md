@@ -436,6 +436,10 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1292: three large regular expressions of one statement are compiled again for each row](bugs/C1292-large-patterns-evict-each-other.md)
 - [C1293: the answer of a grouped `DISTINCT` aggregate takes a frontend past its limit](bugs/C1293-grouped-distinct-exceeds-frontend-limit.md)
 - [C1321: a correlated subquery that is a key of every grouping set gives 42803 inside an expression](bugs/C1321-subquery-key-beside-rollup.md)
+- [C1360: a periodic `TRUNCATE` keeps a source from ever finishing its snapshot](bugs/C1360-periodic-truncate-starves-snapshot.md)
+- [C1361: a source that is the only synchronous standby blocks a commit with `LOCK TABLE`, and reports `running`](bugs/C1361-locked-table-blocks-synchronous-commit.md)
+- [C1362: no snapshot succeeds while one rewrite of a table follows the other without a pause](bugs/C1362-continuous-rewrites-fail-snapshots.md)
+- [C1363: one added column halts a source while steady DDL outdates the snapshots of another table](bugs/C1363-added-column-halts-source-under-steady-ddl.md)
 - [C1383: the replacement of a view that lags by 2 s abandons the time of an open transaction](bugs/C1383-replacement-abandons-a-transaction.md)
 - [C1384: a replacement waits for the dead input of the former query](bugs/C1384-replacement-waits-for-a-dead-input.md)
 - [C1385: a worker that is killed right after the checkpoint for a dropped table keeps its segments](bugs/C1385-killed-worker-keeps-dropped-segments.md)
