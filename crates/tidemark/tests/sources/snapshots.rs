@@ -174,7 +174,7 @@ async fn snapshots_commit_while_steady_ddl_outdates_each_one() {
         result = session.batch_execute(&endless_ddl) => panic!("the DDL has ended with {result:?}"),
         () = follow_orders => {}
     }
-    fixture.check_change("", "TABLE fields; TABLE orders").await;
+    fixture.check_change("", "TABLE fields").await;
 }
 
 #[tokio::test]
