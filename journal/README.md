@@ -745,6 +745,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1320: a dump omits an offset in a repeated expression if another has the same string as `text`](bugs/W1320-dump-omits-offsets-in-repeated-expressions.md)
 - [W1322: asyncpg without a statement cache gets one column's values under another name from `AS OF`](bugs/W1322-undescribed-as-of-has-other-columns.md)
 - [W1323: ADBC gets one column's values under another name from `AS OF`](bugs/W1323-binary-copy-as-of-has-other-columns.md)
+- [W1364: a source that is the synchronous standby commits half of a transaction with `ATTACH PARTITION`](bugs/W1364-synchronous-standby-splits-attach.md)
+- [W1365: a source commits half of a transaction that truncates one partition and writes another](bugs/W1365-truncated-partition-splits-transaction.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
