@@ -6,6 +6,6 @@
 
 **Fix.** A peek whose answer is one row of scalars has the statement's whole limit again. A first version chose those with a `DISTINCT` aggregate, which caused [C1293](C1293-grouped-distinct-exceeds-frontend-limit.md).
 
-**What remains** is [C1291](C1291-frontend-limit-bounds-grouped-state.md).
+The fix of [C1291](C1291-frontend-limit-bounds-grouped-state.md) has replaced that exemption.
 
 **Test.** `the_state_of_a_distinct_aggregate_needs_no_memory_of_the_frontend`.

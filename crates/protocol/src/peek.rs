@@ -27,8 +27,10 @@ pub struct Peek {
     /// What the worker computes from them. A plan is sent and compiled for each peek, so it costs more
     /// than it saves when the selection has only a few rows.
     pub plan: Option<Arc<PeekPlan>>,
-    /// The peek fails with 53200 if its result or its state on the worker exceeds this size.
+    /// The peek fails with 53200 if its result exceeds this size.
     pub max_bytes: usize,
+    /// The same for the state of a top-k or an aggregation, which stays on the worker. It defaults to `max_bytes`.
+    pub max_state_bytes: Option<usize>,
 }
 
 impl Peek {
@@ -129,8 +131,10 @@ impl Serialize for PeekList {
         match self {
             Self::Selected { peeks, indexes, copies } => {
                 serializer.collect_seq(indexes.iter().enumerate().map(|(position, index)| {
-                    let Peek { partition, unchanged_since, selection, plan, max_bytes } = &peeks[*index as usize];
-                    (index, (copies.get(position).unwrap_or(partition), unchanged_since, selection, plan, max_bytes))
+                    let Peek { partition, unchanged_since, selection, plan, max_bytes, max_state_bytes } =
+                        &peeks[*index as usize];
+                    let partition = copies.get(position).unwrap_or(partition);
+                    (index, (partition, unchanged_since, selection, plan, max_bytes, max_state_bytes))
                 }))
             }
             Self::Decoded(peeks) => peeks.serialize(serializer),

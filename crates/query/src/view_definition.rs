@@ -63,6 +63,7 @@ pub(crate) fn build_probes(views: impl IntoIterator<Item = CollectionId>) -> Vec
         selection: Selection::All,
         plan: Some(plan.clone()),
         max_bytes: 0,
+        max_state_bytes: None,
     };
     views.into_iter().map(build_peek).collect()
 }

@@ -62,7 +62,14 @@ impl TableSnapshots {
 async fn compare_with_stored_rows(clients: &Clients, item: &Item, rows: &Changes) -> SqlResult<Option<Changes>> {
     let snapshot = clients.reads.acquire_read_snapshot().await;
     let partition = PartitionId::new(item.id, 0);
-    let peek = Peek { partition, unchanged_since: None, selection: Selection::All, plan: None, max_bytes: usize::MAX };
+    let peek = Peek {
+        partition,
+        unchanged_since: None,
+        selection: Selection::All,
+        plan: None,
+        max_bytes: usize::MAX,
+        max_state_bytes: None,
+    };
     let mut scan = clients.peeks.start_paged_scan(snapshot.timestamp, vec![peek], Vec::new());
     let mut comparison = Comparison::new(item, rows, BUCKET_ROW_COUNT)?;
     while let Some(page) = scan.receive_rows(PAGE_BYTES).await? {

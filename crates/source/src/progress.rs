@@ -70,7 +70,14 @@ impl Progress {
     /// Reads `table` at `timestamp`, which the caller holds.
     pub(crate) async fn read_table(peeks: &PeekClient, table: CollectionId, timestamp: Timestamp) -> SqlResult<Self> {
         let partition = PartitionId::new(table, 0);
-        let peek = Peek { partition, unchanged_since: None, selection: Selection::All, plan: None, max_bytes: 1 << 20 };
+        let peek = Peek {
+            partition,
+            unchanged_since: None,
+            selection: Selection::All,
+            plan: None,
+            max_bytes: 1 << 20,
+            max_state_bytes: None,
+        };
         let batches = peeks.peek_all(timestamp, vec![peek]).wait().await?;
         Ok(batches.iter().flatten().next().map(|(row, _)| Self::unpack_row(row)).unwrap_or_default())
     }

@@ -33,7 +33,8 @@ const SLOT_COUNT: usize = 256;
 const MAX_SLOT_CALL_COUNT: usize = 32;
 
 /// Returns whether two peeks have the same rows. Their memory limits can differ, and the caller applies its own to an answer.
-fn is_same_read(Peek { partition, unchanged_since, selection, plan, max_bytes: _ }: &Peek, other: &Peek) -> bool {
+fn is_same_read(peek: &Peek, other: &Peek) -> bool {
+    let Peek { partition, unchanged_since, selection, plan, max_bytes: _, max_state_bytes: _ } = peek;
     (partition, unchanged_since, selection, plan)
         == (&other.partition, &other.unchanged_since, &other.selection, &other.plan)
 }

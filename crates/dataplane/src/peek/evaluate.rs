@@ -1,7 +1,7 @@
 //! Evaluation of a [`PeekPlan`] over a stream of rows, in bounded memory.
 
 use tidemark_expr::{Accumulator, AggregateExpr, ColumnOrder, MfpEvaluator, ScalarExpr};
-use tidemark_protocol::peek::{PeekPlan, Reduction};
+use tidemark_protocol::peek::{Peek, PeekPlan, Reduction};
 use tidemark_repr::hash::HashMap;
 use tidemark_repr::limits::{RowCount, ValueTotal};
 use tidemark_repr::memory::{MemoryAccount, MemoryKind};
@@ -29,13 +29,31 @@ fn check_multiplicity(count: Diff) -> SqlResult<()> {
     Ok(())
 }
 
+/// The memory limits of one peek.
+#[derive(Clone, Copy)]
+pub(super) struct PeekLimits {
+    result_bytes: usize,
+    state_bytes: usize,
+}
+
+impl From<&Peek> for PeekLimits {
+    fn from(peek: &Peek) -> Self {
+        let state_bytes = match peek.plan.as_ref().map(|plan| &plan.reduction) {
+            Some(Reduction::TopK { .. } | Reduction::Aggregate { .. }) => peek.max_state_bytes,
+            // The state is the result.
+            None | Some(Reduction::None | Reduction::Limit(_)) => None,
+        };
+        Self { result_bytes: peek.max_bytes, state_bytes: state_bytes.unwrap_or(peek.max_bytes) }
+    }
+}
+
 pub(super) struct PlanEvaluator {
     mfp: Option<MfpEvaluator>,
     reducer: Reducer,
     /// The input column that a top-k sorts by first, if it is stored in every row.
     sort_column: Option<usize>,
     state_bytes: usize,
-    max_bytes: usize,
+    limits: PeekLimits,
 }
 
 /// Applies a [`Reduction`] to rows as they arrive.
@@ -56,10 +74,10 @@ fn find_stored_sort_column(PeekPlan { mfp, reduction }: &PeekPlan) -> Option<usi
 }
 
 impl PlanEvaluator {
-    pub fn new(plan: Option<PeekPlan>, max_bytes: usize) -> Self {
+    pub fn new(plan: Option<PeekPlan>, limits: PeekLimits) -> Self {
         let sort_column = plan.as_ref().and_then(find_stored_sort_column);
         let (mfp, reduction) = plan.map(|plan| (MfpEvaluator::new(plan.mfp), plan.reduction)).unzip();
-        Self { mfp, reducer: Reducer::new(reduction.unwrap_or_default()), sort_column, state_bytes: 0, max_bytes }
+        Self { mfp, reducer: Reducer::new(reduction.unwrap_or_default()), sort_column, state_bytes: 0, limits }
     }
 
     /// Declares whether the rows arrive sorted by the first column of a top-k.
@@ -85,7 +103,7 @@ impl PlanEvaluator {
             input.iter().try_for_each(|(_, count)| check_multiplicity(count))?;
             rows.push_batch(input);
             self.state_bytes = rows.get_byte_size();
-            return check_size(self.state_bytes, self.max_bytes);
+            return check_size(self.state_bytes, self.limits.state_bytes);
         }
         for (mut row, count) in input {
             if self.get_remaining_count() == Some(0) {
@@ -102,15 +120,15 @@ impl PlanEvaluator {
                 row = output;
             }
             self.state_bytes = self.reducer.push_row(row, count)?;
-            check_size(self.state_bytes, self.max_bytes)?;
+            check_size(self.state_bytes, self.limits.state_bytes)?;
         }
         Ok(())
     }
 
     pub fn finish(&mut self) -> SqlResult<RowBatch> {
-        let rows = self.reducer.finish()?;
+        let rows = self.reducer.finish_within(|byte_count| check_size(byte_count, self.limits.result_bytes))?;
         self.state_bytes = 0;
-        check_size(rows.get_byte_size(), self.max_bytes).map(|()| rows)
+        check_size(rows.get_byte_size(), self.limits.result_bytes).map(|()| rows)
     }
 }
 
@@ -142,10 +160,15 @@ impl Reducer {
 
     /// Returns the result for the rows so far.
     pub fn finish(&mut self) -> SqlResult<RowBatch> {
+        self.finish_within(|_| Ok(()))
+    }
+
+    /// Like [`Self::finish`]. A result that it copies from the state ends as soon as `check_bytes` rejects its size.
+    fn finish_within(&mut self, check_bytes: impl Fn(usize) -> SqlResult<()>) -> SqlResult<RowBatch> {
         match &mut self.0 {
             ReducerState::Rows { rows, .. } => Ok(rows.finish()),
-            ReducerState::TopK(top) => Ok(top.finish()),
-            ReducerState::Aggregate(aggregation, _) => aggregation.finish(),
+            ReducerState::TopK(top) => top.finish(check_bytes),
+            ReducerState::Aggregate(aggregation, _) => aggregation.finish(check_bytes),
         }
     }
 
@@ -241,11 +264,15 @@ impl TopK {
         self.byte_count = self.candidates.iter().map(measure_candidate).sum();
     }
 
-    fn finish(&mut self) -> RowBatch {
+    fn finish(&mut self, check_bytes: impl Fn(usize) -> SqlResult<()>) -> SqlResult<RowBatch> {
         self.candidates.sort_unstable();
-        let mut remaining = self.limit;
-        let rows = self.candidates.iter().map(|(_, row, count)| (&**row, take_count(&mut remaining, *count)));
-        rows.take_while(|(_, count)| *count > 0).collect()
+        let (mut remaining, mut rows) = (self.limit, RowBatchBuilder::new());
+        let entries = self.candidates.iter().map(|(_, row, count)| (row, take_count(&mut remaining, *count)));
+        for (row, count) in entries.take_while(|(_, count)| *count > 0) {
+            rows.push(row, count);
+            check_bytes(rows.get_byte_size())?;
+        }
+        Ok(rows.finish())
     }
 }
 
@@ -299,7 +326,7 @@ impl Aggregation {
         Ok(())
     }
 
-    fn finish(&mut self) -> SqlResult<RowBatch> {
+    fn finish(&mut self, check_bytes: impl Fn(usize) -> SqlResult<()>) -> SqlResult<RowBatch> {
         if self.group_key.is_empty() && self.groups.is_empty() {
             self.groups.insert(Key::EMPTY, (Row::EMPTY, create_accumulators(&self.aggregates)));
         }
@@ -312,6 +339,7 @@ impl Aggregation {
                 self.group_row.try_extend([accumulator.finish(&aggregate.function, &self.arena)?])?;
             }
             rows.push(self.group_row.as_row(), 1);
+            check_bytes(rows.get_byte_size())?;
         }
         Ok(rows.finish())
     }
@@ -361,7 +389,8 @@ mod tests {
                 mfp: Mfp::new(2).project([1, 0]),
                 reduction: Reduction::TopK { order: order.into(), limit },
             };
-            let mut evaluator = PlanEvaluator::new(Some(plan), usize::MAX);
+            let mut evaluator =
+                PlanEvaluator::new(Some(plan), PeekLimits { result_bytes: usize::MAX, state_bytes: usize::MAX });
             evaluator.push_rows(&updates.iter().map(|([a, b], count)| (pack_row([*b, *a]), *count)).collect()).unwrap();
             let result = evaluator.finish().unwrap();
             let actual = result.iter().flat_map(|(row, count)| std::iter::repeat_n(row.to_row(), count as usize));

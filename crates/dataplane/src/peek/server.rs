@@ -24,7 +24,7 @@ use tidemark_timeline::Versions;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use super::evaluate::{PlanEvaluator, check_size};
+use super::evaluate::{PeekLimits, PlanEvaluator, check_size};
 use super::memory::{AnswerQueue, SMALL_SCAN_BYTES, ScanPermit, get_max_queued_bytes};
 use crate::host::{HostState, Replica};
 
@@ -265,7 +265,12 @@ fn read_without_waiting(replica: &Replica, timestamp: Timestamp, peek: &Peek) ->
         return Ok(Progress::Finished(Outcome::Failed(error)));
     }
     let start_job = || {
-        Ok(ScanJob::new(replica.start_scan(timestamp, selection.clone())?, peek.is_ordered(), plan.clone(), max_bytes))
+        Ok(ScanJob::new(
+            replica.start_scan(timestamp, selection.clone())?,
+            peek.is_ordered(),
+            plan.clone(),
+            peek.into(),
+        ))
     };
     let mut job = start_job()?;
     let attempt = job.try_steps_inline(CHUNK_ENTRY_COUNT);
@@ -288,7 +293,7 @@ fn look_up_keys(store: &Partition, timestamp: Timestamp, peek: &Peek, entry_limi
 fn apply_plan(rows: RowBatch, peek: &Peek) -> Option<RowBatch> {
     let Some(plan) = peek.plan.as_deref() else { return (rows.get_byte_size() <= peek.max_bytes).then_some(rows) };
     try_within_quota(INLINE_QUOTA, || {
-        let mut evaluator = PlanEvaluator::new(Some(plan.clone()), peek.max_bytes);
+        let mut evaluator = PlanEvaluator::new(Some(plan.clone()), peek.into());
         evaluator.push_rows(&rows).and_then(|()| evaluator.finish()).ok()
     })?
 }
@@ -312,7 +317,7 @@ pub(crate) fn read_bounded(
         store.scan(timestamp, peek.selection.clone()).ok()?,
         peek.is_ordered(),
         peek.plan.clone(),
-        peek.max_bytes,
+        peek.into(),
     );
     if job.scan.is_sequential() && store.get_stats().row_count > entry_limit {
         return None;
@@ -387,7 +392,7 @@ async fn wait_for_scan(
             },
             Progress::Compacted(peek) => match host.wait_for_replica(peek.partition).await {
                 Ok(replica) => {
-                    let is_ordered = peek.is_ordered();
+                    let (is_ordered, limits) = (peek.is_ordered(), PeekLimits::from(&peek));
                     let opening = Box::pin(host.open_scan(&replica, timestamp, peek.selection, RowClass::ALL));
                     let scan = match wait_with_reports(opening, &report_progress).await {
                         Err(refusal @ Refusal::Compacted { .. }) => {
@@ -396,7 +401,7 @@ async fn wait_for_scan(
                         }
                         result => result?,
                     };
-                    Progress::Scanning(Box::new(ScanJob::new(scan, is_ordered, peek.plan, peek.max_bytes)))
+                    Progress::Scanning(Box::new(ScanJob::new(scan, is_ordered, peek.plan, limits)))
                 }
                 Err(refusal) => Box::pin(start_archived_peek(host, timestamp, peek, refusal)).await?,
             },
@@ -430,7 +435,8 @@ async fn start_archived_peek(
 }
 
 fn start_scan_job(scan: Scan, peek: Peek) -> Progress {
-    Progress::Scanning(Box::new(ScanJob::new(scan, peek.is_ordered(), peek.plan, peek.max_bytes)))
+    let limits = PeekLimits::from(&peek);
+    Progress::Scanning(Box::new(ScanJob::new(scan, peek.is_ordered(), peek.plan, limits)))
 }
 
 /// Waits for `future`, and meanwhile shows the client that the peek runs, so that it asks no other replica.
@@ -448,11 +454,11 @@ pub(crate) async fn wait_with_reports<T>(mut future: impl Future<Output = T> + U
 
 /// Answers `peek` from `store` on the calling thread, as a worker would. It never waits.
 pub fn evaluate_peek(store: &Arc<Partition>, timestamp: Timestamp, peek: Peek) -> SqlResult<RowBatch> {
-    let is_ordered = peek.is_ordered();
+    let (is_ordered, limits) = (peek.is_ordered(), PeekLimits::from(&peek));
     let scan = store.scan(timestamp, peek.selection).map_err(|error| {
         SqlError::new(SqlState::SNAPSHOT_TOO_OLD, format!("cannot read at timestamp {timestamp}: {error}"))
     })?;
-    let mut job = ScanJob::new(scan, is_ordered, peek.plan, peek.max_bytes);
+    let mut job = ScanJob::new(scan, is_ordered, peek.plan, limits);
     loop {
         job.run_step();
         if let Some(result) = job.result {
@@ -474,14 +480,14 @@ pub(super) struct ScanJob {
 }
 
 impl ScanJob {
-    fn new(scan: Scan, is_ordered: bool, plan: Option<Arc<PeekPlan>>, max_bytes: usize) -> Self {
+    fn new(scan: Scan, is_ordered: bool, plan: Option<Arc<PeekPlan>>, limits: PeekLimits) -> Self {
         let result = scan.get_errors().first().map(|(error, _)| Err(error.clone()));
         let is_aggregation = plan.as_ref().is_some_and(|plan| matches!(plan.reduction, Reduction::Aggregate { .. }));
         let is_full_aggregation = is_aggregation && scan.is_sequential();
         Self {
             scan,
             is_full_aggregation,
-            evaluator: PlanEvaluator::new(plan.map(Arc::unwrap_or_clone), max_bytes).with_ordered_input(is_ordered),
+            evaluator: PlanEvaluator::new(plan.map(Arc::unwrap_or_clone), limits).with_ordered_input(is_ordered),
             entry_count: 0,
             admitted_bytes: 0,
             result,

@@ -42,6 +42,7 @@ pub(super) fn create_snapshot_pages(
         selection: selection.clone(),
         plan: plan.clone(),
         max_bytes,
+        max_state_bytes: None,
     };
     let peeks = input.partitions.iter().map(build_peek).collect();
     let (client, reads, collection) =

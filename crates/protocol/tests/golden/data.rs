@@ -49,7 +49,7 @@ fn list_peeks() -> Vec<Peek> {
     ];
     let build_peek = |(selection, reduction)| {
         let plan = Some(Arc::new(PeekPlan { mfp: build_mfp(), reduction }));
-        Peek { partition: PARTITION, unchanged_since: Some(2), selection, plan, max_bytes: 3 }
+        Peek { partition: PARTITION, unchanged_since: Some(2), selection, plan, max_bytes: 3, max_state_bytes: Some(4) }
     };
     parts.map(build_peek).into()
 }

@@ -73,6 +73,7 @@ async fn fetch_inputs(
         selection: Selection::All,
         plan: None,
         max_bytes,
+        max_state_bytes: None,
     };
     let peeks = partitions.iter().map(build_peek).collect();
     let batches = source.peek_all(context, peeks, &|| None).await?;

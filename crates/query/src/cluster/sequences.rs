@@ -79,6 +79,7 @@ mod tests {
             selection,
             plan: None,
             max_bytes: 1,
+            max_state_bytes: None,
         }
     }
 

@@ -130,7 +130,14 @@ impl Fetch {
         let plan = self.bind_plan(parameters)?;
         let mut add_peek = |index: u32, selection: Selection| {
             let partition = PartitionId::new(self.item.id, index);
-            peeks.push(Peek { partition, unchanged_since: None, selection, plan: plan.clone(), max_bytes });
+            peeks.push(Peek {
+                partition,
+                unchanged_since: None,
+                selection,
+                plan: plan.clone(),
+                max_bytes,
+                max_state_bytes: None,
+            });
         };
         let selection = match &self.access {
             Access::Scan => Selection::All,

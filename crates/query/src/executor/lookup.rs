@@ -64,6 +64,6 @@ impl FetchSummary {
             *previous = Some((parameter_index, use_scratch(|scratch| scratch.packers.pack_key(&[*datum]))));
         }
         let selection = Selection::for_key(&[column as usize], previous.as_ref()?.1.clone());
-        Some(Peek { partition, unchanged_since: None, selection, plan: None, max_bytes })
+        Some(Peek { partition, unchanged_since: None, selection, plan: None, max_bytes, max_state_bytes: None })
     }
 }

@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tidemark_client::concatenate_batches;
-use tidemark_expr::AggregateKind;
-use tidemark_protocol::peek::{Peek, Reduction};
+use tidemark_protocol::peek::Peek;
 use tidemark_repr::memory::MemoryPart;
 use tidemark_repr::work::{INLINE_QUOTA, Work, try_within_quota};
 use tidemark_repr::{Datum, Row, SqlError, SqlResult};
@@ -177,21 +176,6 @@ pub(super) async fn complete_execution(
     batch.error.map_or_else(|| Ok(batch.jobs.remove(0).execution), Err)
 }
 
-/// Gives the `peeks` whose answer is one row of scalars the statement's whole limit. Their state stays on the worker.
-fn allow_aggregate_state<'a>(peeks: impl IntoIterator<Item = &'a mut Peek>, context: &StatementContext<'_>) {
-    for peek in peeks {
-        if let Some(Reduction::Aggregate { group_key, aggregates }) = peek.plan.as_ref().map(|plan| &plan.reduction)
-            && group_key.is_empty()
-            && aggregates
-                .iter()
-                .map(|aggregate| aggregate.function.kind)
-                .all(|kind| !kind.is_order_sensitive() || matches!(kind, AggregateKind::Sequential(_)))
-        {
-            peek.max_bytes = context.memory_limit_bytes;
-        }
-    }
-}
-
 /// Sends the peeks of one round of all `jobs` at once and fills their slots.
 async fn run_fetches(
     jobs: &mut [Job<'_>],
@@ -203,6 +187,9 @@ async fn run_fetches(
     let (is_recording, writes) = (transaction.begin_reads(), transaction.get_writes());
     // A larger answer would be allocated, and then refused by its reservation.
     let max_bytes = MemoryPart::Statements.bound_bytes(context.memory_limit_bytes);
+    // The state takes the memory of a worker, so this node's limit does not bound it.
+    let set_limits =
+        |peek: &mut Peek| (peek.max_bytes, peek.max_state_bytes) = (max_bytes, Some(context.memory_limit_bytes));
     let mut peeks = Vec::with_capacity(jobs.iter().map(|job| job.list_fetches(round_index).len()).sum());
     let mut peek_counts = SmallVec::<[u32; 32]>::new();
     let mut overlays = Vec::new();
@@ -233,7 +220,7 @@ async fn run_fetches(
             }
         }
     }
-    allow_aggregate_state(&mut peeks, context);
+    peeks.iter_mut().for_each(set_limits);
     let rebuild_peeks = || {
         let mut peeks = Vec::new();
         for job in jobs.iter() {
@@ -242,7 +229,7 @@ async fn run_fetches(
                 fetch.build_keyed_peeks(&parameters, &job.execution.slots, max_bytes, &mut peeks).ok()?;
             }
         }
-        allow_aggregate_state(peeks.iter_mut().map(|keyed| &mut keyed.peek), context);
+        peeks.iter_mut().for_each(|keyed| set_limits(&mut keyed.peek));
         Some(peeks)
     };
     let batches = if peeks.is_empty() { Vec::new() } else { source.peek_all(context, peeks, &rebuild_peeks).await? };

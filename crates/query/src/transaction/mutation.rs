@@ -400,6 +400,7 @@ fn build_key_peeks(
             selection: Selection::Keys { columns: table.key_columns.as_slice().into(), keys: keys.into() },
             plan: None,
             max_bytes,
+            max_state_bytes: None,
         }));
     }
     Ok((peeks, key_count))

@@ -115,6 +115,7 @@ impl<S: ReadSource> WrittenViewSource<'_, S> {
             selection: selection.clone(),
             plan: Some(plan.clone()),
             max_bytes: context.memory_limit_bytes,
+            max_state_bytes: None,
         };
         let peeks = (0..item.get_partition_count()).map(build_peek).collect();
         let batches = self.transaction.fetch_committed_rows(peeks, context, self.stored).await?;

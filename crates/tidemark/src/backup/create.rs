@@ -173,7 +173,14 @@ impl Copier<'_> {
     /// Copies `partition` with one paged scan, which needs no index.
     async fn copy_scan(&self, partition: PartitionId, file: &mut RecordWriter) -> anyhow::Result<u64> {
         let max_bytes = self.options.max_read_bytes;
-        let peek = Peek { partition, unchanged_since: None, selection: Selection::All, plan: None, max_bytes };
+        let peek = Peek {
+            partition,
+            unchanged_since: None,
+            selection: Selection::All,
+            plan: None,
+            max_bytes,
+            max_state_bytes: None,
+        };
         let (mut scan, mut row_count) = (self.peeks.start_paged_scan(self.timestamp, vec![peek], Vec::new()), 0);
         while let Some(rows) = self.wait_for_read(scan.receive_rows(RECORD_BYTES.min(max_bytes.div_ceil(2)))).await? {
             row_count += write_rows(file, &rows)?;
@@ -210,7 +217,14 @@ impl Copier<'_> {
         plan: Option<PeekPlan>,
     ) -> anyhow::Result<RowBatch> {
         let max_bytes = self.options.max_read_bytes;
-        let peek = Peek { partition, unchanged_since: None, selection, plan: plan.map(Arc::new), max_bytes };
+        let peek = Peek {
+            partition,
+            unchanged_since: None,
+            selection,
+            plan: plan.map(Arc::new),
+            max_bytes,
+            max_state_bytes: None,
+        };
         let mut call = self.peeks.peek_all(self.timestamp, vec![peek]);
         self.wait_for_read(call.wait()).await?.pop().context("the peek has no result")
     }
