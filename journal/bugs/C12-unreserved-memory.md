@@ -41,8 +41,20 @@ Parsing 10 MB of JSON took an ingest worker with a limit of 128 MiB to 255 MiB. 
 
 **Tests.** `resource_limits/large_values.rs`, and `the_lazy_dfas_of_cached_patterns_count_towards_its_bound` (tidemark-expr).
 
-**What remains.** Every node holds the catalog, which only its fixed limit of 128 MiB bounds. The leader does not know the limits of the other nodes, and a node cannot refuse a committed
-change. A bound from the leader's own limit would refuse ordinary catalogs under `tidemark up`, whose coordinators have the smallest share, and protect no other role.
-With views of 1 MB, the leader passed 160 MiB at the fourth, and each coordinator grew by 8 MiB for each further one.
+## The catalog
+
+Every node holds the catalog, which only its fixed limit of 128 MiB bounded. With views of 1 MB, whose definitions take 4 MB, a leader with a limit of 128 MiB passed its cap at the fourth.
+
+**Fix.** A node registers its memory limit. The frontend and the leader refuse DDL of 64 KiB or more with 53200, if an estimate of the catalog's memory exceeds the limit of any node (`node_memory.rs`).
+Committed changes and restores are not checked, so a stored catalog always opens. The coordinators' log cache and the updates that a feed retains had 32 MiB each, and now shrink with the limit.
+
+Under `tidemark up`, coordinators have the smallest share, but no cap of their own. A node therefore registers at least the mean of the shares, unless its limit is set explicitly.
+
+**Cost.** A field in the registration (protocol 5) and in the stored node (format 4). The frontend measures the catalog for each such DDL.
+
+**Tests.** `large_definitions_that_do_not_fit_a_node_are_refused` (`resource_limits/large_values.rs`) and `large_ddl_must_fit_the_memory_limit_of_every_node` (tidemark-coordinator).
+
+**What remains.** Smaller DDL is not checked, because an estimate must not block ordinary schema changes in a deployment that works. Hundreds of such definitions can still exceed a cap of 160 MiB.
+So can a restore into smaller nodes, or a node that starts with a lower limit.
 
 **Expected failure.** `tests/known_issues/large_catalog_exceeds_memory_limit.py`.

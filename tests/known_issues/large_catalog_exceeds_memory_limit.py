@@ -1,6 +1,6 @@
-"""C12: large definitions take a coordinator past the documented cap of 1.25 times its memory limit.
+"""C12: many definitions that are too small to be checked take a coordinator past the documented cap of 1.25 times its memory limit.
 
-Control: the definitions have 1 kB.
+Control: the definitions have 100 bytes.
 """
 
 from answer_helpers import IS_CONTROL, exit_with_verdict, start_small_cluster
@@ -10,8 +10,8 @@ from stress_helpers import read_peak_resident_mib
 LIMIT_MIB = 128
 cluster = start_small_cluster(flags={"coordinator": ["--log-replicas=1", f"--memory-limit-bytes={LIMIT_MIB << 20}"]})
 session = cluster.open_connection()
-for index in range(50):
-    result = session.try_query(f"CREATE VIEW label_{index} AS SELECT '{'x' * (1000 if IS_CONTROL else 1_000_000)}'")
+for index in range(2000):
+    result = session.try_query(f"CREATE VIEW label_{index} AS SELECT '{'x' * (100 if IS_CONTROL else 15_000)}'")
     assert not is_error(result) or result.state in ("53200", "54000"), result
     peak_mib = max(read_peak_resident_mib(cluster, name) for name in cluster.list_nodes("coordinator"))
     if peak_mib > 1.25 * LIMIT_MIB:

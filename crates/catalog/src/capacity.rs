@@ -13,7 +13,7 @@ const MAX_CATALOG_BYTES: usize = 128 << 20;
 /// A backup of an earlier build can have a larger catalog. Its stored form is several times as large, and must fit 4 GiB.
 const MAX_RESTORED_CATALOG_BYTES: usize = 768 << 20;
 /// An operation adds at most this multiple of its own size. `ADD COLUMN` stores its default three times.
-const MAX_GROWTH_FACTOR: usize = 4;
+pub(crate) const MAX_GROWTH_FACTOR: usize = 4;
 /// A verifier of the usual length counts as no growth, so that passwords can be changed in a full catalog.
 const MAX_USUAL_VERIFIER_BYTES: usize = 256;
 /// Higher identifiers stand for the exchanges of a [`PhysicalPlan`](crate::PhysicalPlan).
@@ -44,8 +44,7 @@ impl CatalogCapacity {
         let added_bytes: usize =
             operations.iter().filter(|operation| can_grow_catalog(operation)).map(count_message_bytes).sum();
         if added_bytes > 0 {
-            let is_restore = operations.iter().all(|operation| matches!(operation, CatalogOp::Restore { .. }));
-            let limit = if is_restore { MAX_RESTORED_CATALOG_BYTES } else { MAX_CATALOG_BYTES };
+            let limit = if is_restore(operations) { MAX_RESTORED_CATALOG_BYTES } else { MAX_CATALOG_BYTES };
             let known_bytes = self.max_bytes.filter(|max_bytes| self.is_exact || max_bytes + added_bytes <= limit);
             let byte_count = known_bytes.unwrap_or_else(|| count_message_bytes(&catalog.without_history()));
             if byte_count + added_bytes > limit {
@@ -62,7 +61,11 @@ impl CatalogCapacity {
     }
 }
 
-fn can_grow_catalog(operation: &CatalogOp) -> bool {
+pub(crate) fn is_restore(operations: &[CatalogOp]) -> bool {
+    operations.iter().all(|operation| matches!(operation, CatalogOp::Restore { .. }))
+}
+
+pub(crate) fn can_grow_catalog(operation: &CatalogOp) -> bool {
     match operation {
         CatalogOp::AddColumn { .. } | CatalogOp::CreateWithId { .. } | CatalogOp::Restore { .. } => true,
         CatalogOp::AlterTable { .. }

@@ -95,6 +95,9 @@ pub struct NodeDescriptor {
     /// The latest protocol version of its process, or 0 if that is below 4.
     #[serde(default)]
     pub max_protocol_version: u32,
+    /// The limit against which [large DDL](crate::CatalogMemory) is checked. It can change when the node restarts.
+    #[serde(default)]
+    pub memory_limit_bytes: Option<u64>,
 }
 
 /// Each frontend owns a range of this many process identifiers.

@@ -1,6 +1,7 @@
-//! The checks on DDL before it enters a command: it fits the command and the catalog, and it decodes to itself.
+//! The checks on DDL before it enters a command: it fits the command, the catalog and the nodes, and it decodes to itself.
 
-use tidemark_catalog::{Catalog, CatalogCapacity, CatalogOp};
+use tidemark_catalog::metadata::Metadata;
+use tidemark_catalog::{CatalogCapacity, CatalogMemory, CatalogOp};
 use tidemark_repr::{SqlError, SqlResult, SqlState};
 
 use crate::stored::decode_named;
@@ -15,6 +16,7 @@ const MAX_STORED_DDL_BYTES: usize = 128 << 20;
 #[derive(Default)]
 pub(crate) struct DdlAdmission {
     capacity: CatalogCapacity,
+    memory: CatalogMemory,
     command_bytes: usize,
 }
 
@@ -28,12 +30,13 @@ impl DdlAdmission {
         self.command_bytes >= FULL_COMMAND_BYTES && !operations.is_empty()
     }
 
-    /// Fails unless `operations` may be applied to `catalog` in this command.
-    pub(crate) fn admit_operations(&mut self, catalog: &Catalog, operations: &[CatalogOp]) -> SqlResult<()> {
+    /// Fails unless `operations` may be applied to `metadata` in this command.
+    pub(crate) fn admit_operations(&mut self, metadata: &Metadata, operations: &[CatalogOp]) -> SqlResult<()> {
         if operations.is_empty() {
             return Ok(());
         }
-        self.capacity.admit_operations(catalog, operations)?;
+        self.capacity.admit_operations(&metadata.catalog, operations)?;
+        self.memory.admit_operations(metadata, operations)?;
         let bytes = rmp_serde::to_vec_named(operations).map_err(|error| SqlError::internal(error.to_string()))?;
         self.command_bytes += bytes.len();
         if bytes.len() > MAX_STORED_DDL_BYTES {

@@ -293,7 +293,7 @@ impl Leader {
             // The client repeats a transaction that a full command has refused.
             let is_committed = is_upgraded
                 && !self.admission.must_defer(operations)
-                && self.admission.admit_operations(&draft.get_metadata().catalog, operations).is_ok()
+                && self.admission.admit_operations(draft.get_metadata(), operations).is_ok()
                 && draft.commit_transaction(&decision.dependencies).is_ok();
             if !is_committed {
                 command.refusals.push(decision.id);
@@ -308,7 +308,7 @@ impl Leader {
                     self.submit_request(request_id, request, now_ms);
                     continue;
                 }
-                let admission = self.admission.admit_operations(&draft.get_metadata().catalog, operations);
+                let admission = self.admission.admit_operations(draft.get_metadata(), operations);
                 let admission = admission.and_then(|()| {
                     crate::drains::check_successors(&request, draft.get_metadata(), state, &self.monitor)
                 });

@@ -63,6 +63,7 @@ use tidemark_consensus::{
 };
 use tidemark_protocol::control::{ControlRequest, ControlResponse, FeedRequest};
 use tidemark_repr::NodeId;
+use tidemark_repr::memory::MemoryPart;
 use tidemark_runtime::timing::{MAINTENANCE_INTERVAL, RETRY_INTERVAL};
 use tidemark_runtime::{Network, Service, serve_requests};
 use tokio::time::Instant;
@@ -248,6 +249,7 @@ async fn start_machine(
         options: GroupOptions {
             segment_bytes: 4 << 20,
             retained_bytes: 4 << 20,
+            cache_bytes: MemoryPart::LogCache.bound_bytes(GroupOptions::default().cache_bytes as usize) as u64,
             has_variable_voters: true,
             ..GroupOptions::default()
         },

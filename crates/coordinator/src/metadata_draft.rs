@@ -129,8 +129,17 @@ impl MetadataDraft {
     }
 
     fn register_node(&mut self, registration: Registration) -> SqlResult<()> {
-        let Registration { name, role, address, coordinator_index, cluster, is_draining, zone, versions } =
-            registration;
+        let Registration {
+            name,
+            role,
+            address,
+            coordinator_index,
+            cluster,
+            is_draining,
+            zone,
+            versions,
+            memory_limit_bytes,
+        } = registration;
         versions
             .check_cluster_version(self.metadata.cluster_version)
             .map_err(|error| SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, error.to_string()))?;
@@ -175,6 +184,7 @@ impl MetadataDraft {
             process_id_range,
             zone,
             max_protocol_version: versions.max,
+            memory_limit_bytes,
         }))
     }
 

@@ -189,6 +189,8 @@ pub struct Registration {
     pub zone: Option<String>,
     /// The protocol versions of its process.
     pub versions: VersionRange,
+    /// The memory within which it must hold the catalog, if that is limited.
+    pub memory_limit_bytes: Option<u64>,
 }
 
 impl Registration {
@@ -204,6 +206,7 @@ impl Registration {
             is_draining: false,
             zone: None,
             versions: VersionRange::get_own(),
+            memory_limit_bytes: None,
         }
     }
 }

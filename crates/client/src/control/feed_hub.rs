@@ -8,6 +8,7 @@ use tidemark_catalog::count_message_bytes;
 use tidemark_catalog::metadata::{Metadata, MetadataUpdate};
 use tidemark_protocol::control::{FeedEvent, FeedMessage, FeedRequest};
 use tidemark_protocol::feed_frame::{FeedFrame, SNAPSHOT_CHUNK_BYTES};
+use tidemark_repr::memory::MemoryPart;
 use tidemark_runtime::task::JoinSet;
 use tidemark_runtime::{Connection, Frame, Network, Sender, Service};
 
@@ -39,7 +40,8 @@ impl HubState {
     fn retain_update(&mut self, update: &Arc<MetadataUpdate>) {
         self.updates.push_back((update.clone(), count_message_bytes(update)));
         let mut retained_bytes: usize = self.updates.iter().map(|(_, byte_count)| byte_count).sum();
-        while self.updates.len() > MAX_RETAINED_UPDATES || retained_bytes > MAX_RETAINED_UPDATE_BYTES {
+        let max_bytes = MemoryPart::SendQueue.bound_bytes(MAX_RETAINED_UPDATE_BYTES);
+        while self.updates.len() > MAX_RETAINED_UPDATES || retained_bytes > max_bytes {
             retained_bytes -= self.updates.pop_front().map_or(0, |(_, byte_count)| byte_count);
         }
     }

@@ -130,3 +130,21 @@ async fn a_small_view_is_planned_before_and_beside_a_large_one() {
     };
     tokio::join!(biased; planner.plan_view(large), plan_small_view);
 }
+
+#[test]
+fn large_ddl_must_fit_the_memory_limit_of_every_node() {
+    let mut harness = Harness::new();
+    let register_worker = |harness: &mut Harness, limit_mib: u64| {
+        let registration = Registration::new("small", Role::Ingest, "small:1");
+        let registration = Registration { memory_limit_bytes: Some(limit_mib << 20), ..registration };
+        harness.submit_request(ChangeRequest::Register(registration));
+    };
+    let format_definition = |index| format!("CREATE VIEW v{index} AS SELECT repeat('y', 4000000) AS text");
+    register_worker(&mut harness, 128);
+    let view_count = (0..20).position(|index| find_refusal(&mut harness, &format_definition(index)).is_some()).unwrap();
+    assert!(view_count > 0);
+    assert_eq!(find_refusal(&mut harness, &format_definition(view_count)).as_deref(), Some("53200"));
+    assert_eq!(find_refusal(&mut harness, "CREATE TABLE scans (id int)"), None);
+    register_worker(&mut harness, 256);
+    assert_eq!(find_refusal(&mut harness, &format_definition(view_count)), None);
+}

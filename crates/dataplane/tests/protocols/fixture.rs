@@ -132,6 +132,7 @@ impl Deployment {
             process_id_range: None,
             zone: None,
             max_protocol_version: 0,
+            memory_limit_bytes: None,
             status: NodeStatus::Up,
             is_draining: false,
             lane: None,
@@ -243,7 +244,7 @@ pub fn build_batch(timestamp: Timestamp, rows: &[(i64, i64, Diff)]) -> UpdateBat
 }
 
 pub fn build_peek(partition: PartitionId, selection: Selection) -> Peek {
-    Peek { partition, unchanged_since: None, selection, plan: None, max_bytes: usize::MAX }
+    Peek { partition, unchanged_since: None, selection, plan: None, max_bytes: usize::MAX, max_state_bytes: None }
 }
 
 pub fn build_lookup(partition: PartitionId, key: i64) -> Peek {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use tidemark_catalog::{CatalogCapacity, CatalogOp};
+use tidemark_catalog::{CatalogCapacity, CatalogMemory, CatalogOp};
 use tidemark_client::ControlClient;
 use tidemark_protocol::write::CommitRequest;
 use tidemark_query::WaitReport;
@@ -328,7 +328,10 @@ impl Session {
         if !operations.is_empty() {
             operations.insert(0, CatalogOp::RequireRole(self.settings.bind_context.user.get_session_user().clone()));
         }
-        ControlClient::check_ddl_size(&operations).map(|()| operations)
+        ControlClient::check_ddl_size(&operations)?;
+        // The leader checks this again, but it would need memory for the request.
+        CatalogMemory::default().admit_operations(&self.frontend.node.control.get_metadata(), &operations)?;
+        Ok(operations)
     }
 
     /// Commits DDL without rows. The inner error is the coordinator's refusal of `operations`.

@@ -71,6 +71,7 @@ fn build_operations() -> Vec<CatalogOp> {
 fn list_metadata_changes() -> Vec<MetadataChange> {
     let node = NodeDescriptor {
         max_protocol_version: 9,
+        memory_limit_bytes: Some(10),
         id: NODE,
         name: "n".into(),
         role: Role::Compute,
@@ -238,6 +239,7 @@ fn feed_messages_keep_their_bytes() {
 fn control_messages_keep_their_bytes() {
     let registration = Registration {
         versions: tidemark_runtime::VersionRange { min: 4, max: 5 },
+        memory_limit_bytes: Some(6),
         name: "n".into(),
         role: Role::Ingest,
         address: "a".into(),

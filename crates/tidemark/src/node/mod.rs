@@ -19,6 +19,7 @@ use tidemark_catalog::metadata::{Metadata, NodeStatus, Role};
 use tidemark_client::{ControlClient, NodeContext};
 use tidemark_coordinator::CoordinatorContext;
 use tidemark_protocol::control::Registration;
+use tidemark_repr::memory::MemoryPool;
 use tidemark_runtime::fs::retry_while_disk_is_full;
 use tidemark_runtime::memory_limit::read_default_limit_bytes;
 use tidemark_runtime::memory_sampler::start_memory_sampler;
@@ -274,6 +275,9 @@ impl BoundNode {
             coordinator_index,
             cluster: (options.role == Role::Compute).then_some((options.cluster, options.replication_factor)),
             zone: options.zone,
+            memory_limit_bytes: Some(
+                MemoryPool::get_current().get_limit_bytes().max(options.catalog_memory_bytes.unwrap_or(0)) as u64,
+            ),
             ..Registration::new(&options.name, options.role, network.get_address())
         };
         control.register_node(registration).await?;

@@ -84,6 +84,9 @@ pub struct NodeOptions {
     /// The node's whole budget of memory [default: the memory of its cgroup or machine, less a margin of at most a fifth].
     #[arg(long, value_parser = parse_memory_limit)]
     pub memory_limit_bytes: Option<usize>,
+    /// Replaces `memory_limit_bytes` in the check of large DDL, if it is larger.
+    #[arg(long, hide = true)]
+    pub catalog_memory_bytes: Option<usize>,
     /// How long a frontend lets running statements and open transactions finish after SIGTERM.
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     pub shutdown_timeout: std::time::Duration,

@@ -201,8 +201,13 @@ pub fn list_nodes(
         nodes.push(NodeProcess { sql_address: Some(address), ..node });
     }
     let roles: Vec<Role> = nodes.iter().map(|node| node.role).collect();
-    for (node, limit_bytes) in nodes.iter_mut().zip(divide_memory(options.memory_limit_bytes, &roles)?) {
+    let limits = divide_memory(options.memory_limit_bytes, &roles)?;
+    for (node, limit_bytes) in nodes.iter_mut().zip(&limits) {
         node.arguments.push(format!("--memory-limit-bytes={limit_bytes}"));
+        // The shares follow the rows, but every node has the catalog, and only their sum has a cap.
+        if !options.list_node_flags(node.role).any(|flag| flag.starts_with("--memory-limit-bytes")) {
+            node.arguments.push(format!("--catalog-memory-bytes={}", limits.iter().sum::<usize>() / limits.len()));
+        }
     }
     let (frontends, others): (Vec<_>, Vec<_>) = nodes.iter_mut().partition(|node| node.role == Role::Frontend);
     for (index, node) in frontends.into_iter().chain(others).enumerate() {

@@ -2,8 +2,8 @@
 
 use futures::future::join_all;
 
-use crate::common::{TestCluster, query_integer, query_rows, wait_until};
-use crate::resource_limits::{assert_peak_within_cap, build_flags, insert_documents, try_statement};
+use crate::common::{TestCluster, query_error, query_integer, query_rows, wait_until};
+use crate::resource_limits::{assert_peak_within_cap, build_flags, insert_documents, restart_node, try_statement};
 
 const LIMIT_MIB: u64 = 128;
 /// Each needs more than the cap for a `size` of 1,000,000.
@@ -105,10 +105,54 @@ async fn the_state_of_a_distinct_aggregate_needs_no_memory_of_the_frontend() {
         query_integer(&client, "SELECT length(mode() WITHIN GROUP (ORDER BY body)) FROM documents").await,
         100_000
     );
+    let sql = "SELECT length(mode() WITHIN GROUP (ORDER BY body)) FROM documents GROUP BY id < 0";
+    assert_eq!(query_integer(&client, sql).await, 100_000);
+    // The candidates of this top-k take 64 MB, and its answer 1 MB.
+    let sql = "SELECT length(repeated) FROM (SELECT repeat(body, 10) AS repeated FROM documents ORDER BY id % 2, id LIMIT 1) top";
+    assert_eq!(query_integer(&client, sql).await, 1_000_000);
     for first_id in (601..2000).step_by(100) {
         let ids = format!("generate_series({first_id}, {first_id} + 99) id");
         query_rows(&client, &format!("INSERT INTO documents SELECT id, repeat(md5(id::text), 3125) FROM {ids}")).await;
     }
     assert!(!try_statement(&client, "SELECT body, count(DISTINCT id % 7) FROM documents GROUP BY 1").await);
     assert_peak_within_cap(&cluster, "frontend-0", LIMIT_MIB);
+}
+
+#[tokio::test]
+async fn a_grouped_state_that_does_not_fit_the_worker_is_refused() {
+    let cluster = start_limited_cluster(&["ingest"], &["--ingest-workers=1"]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 1")
+        .await;
+    query_rows(&client, "INSERT INTO documents SELECT id, md5(id::text) FROM generate_series(1, 2000) id").await;
+    for sql in [
+        "SELECT length(mode() WITHIN GROUP (ORDER BY repeat(body, 3125))) FROM documents GROUP BY id < 0",
+        "SELECT repeat(body, 3125), count(DISTINCT id) FROM documents GROUP BY 1",
+    ] {
+        assert!(!try_statement(&client, sql).await);
+    }
+    assert_peak_within_cap(&cluster, "ingest-0", LIMIT_MIB);
+}
+
+#[tokio::test]
+async fn large_definitions_that_do_not_fit_a_node_are_refused() {
+    let define_view = |index: usize| format!("CREATE VIEW label_{index} AS SELECT '{}'", "x".repeat(1_000_000));
+    for role in ["coordinator", "ingest"] {
+        let cluster = start_limited_cluster(&[role], &["--ingest-workers=1"]);
+        let (client, name) = (cluster.connect(0).await, format!("{role}-0"));
+        query_rows(&client, "CREATE TABLE jobs (size int)").await;
+        let mut view_count = 0;
+        while try_statement(&client, &define_view(view_count)).await {
+            assert_peak_within_cap(&cluster, &name, LIMIT_MIB);
+            view_count += 1;
+        }
+        assert!(view_count > 0);
+        let sql = format!("INSERT INTO jobs VALUES (1); {}", define_view(view_count));
+        let (state, message) = query_error(&client, &sql).await;
+        assert!(state == "53200" && message.contains(&name), "{state}: {message}");
+        query_rows(&client, "CREATE VIEW sizes AS SELECT size FROM jobs").await;
+        restart_node(&cluster, &name).await;
+        assert_eq!(query_integer(&client, "SELECT count(*) FROM sizes").await, 0);
+        assert_peak_within_cap(&cluster, &name, LIMIT_MIB);
+    }
 }
