@@ -381,6 +381,7 @@ impl Pipeline {
             if exceeds_total { worker.view_memory.build_error() } else { error }
         })?;
         check_output(&rest, MemoryClass::Query, 1)?;
+        self.transition.as_deref().map_or(Ok(()), Transition::check_switch_memory)?;
         self.dataflow.set_limits(self.limits.clone());
         self.input.get_stream().release_snapshot_budget();
         if self.is_copy {

@@ -27,9 +27,9 @@ use tidemark_catalog::{Catalog, CatalogOp, Item, StagedView, StagingOp};
 use tidemark_client::StreamError;
 use tidemark_expr::{Function, Mfp, MfpEvaluator, RelationExpr, ScalarExpr};
 use tidemark_repr::hash::HashMap;
-use tidemark_repr::memory::MemoryPool;
+use tidemark_repr::memory::{MemoryClass, MemoryPool, SMALL_RESERVATION_BYTES};
 use tidemark_repr::work::charge_rows;
-use tidemark_repr::{Diff, Row, SqlError, Stage, Timestamp, UpdateBatch, planted};
+use tidemark_repr::{Diff, Row, RowBatchBuilder, SqlError, SqlResult, Stage, Timestamp, UpdateBatch, planted};
 use tidemark_runtime::pool::{self, Priority, Task, TaskControl};
 use tokio::sync::watch;
 
@@ -41,6 +41,8 @@ use crate::view::View;
 const WAIT_REPORT_DELAY: Duration = Duration::from_secs(2);
 /// A partition starts at the replacement if an earlier generation has not reached that after this long.
 const SWITCH_TIMEOUT_MS: u64 = 10_000;
+/// The length and the diff of a row in a batch seldom take more.
+const ENTRY_HEADER_BYTES: usize = 6;
 
 /// A definition that precedes the one of a partition's generation.
 pub(crate) struct EarlierDefinition {
@@ -180,8 +182,10 @@ impl Difference {
     }
 
     fn into_batch(self, timestamp: Timestamp) -> UpdateBatch {
-        let rows = self.rows.iter().map(|(row, diff)| (&**row, *diff)).collect();
-        UpdateBatch { errors: self.errors.into_iter().collect(), ..UpdateBatch::new(timestamp, rows) }
+        // The rows are freed before `finish` copies the buffer.
+        let mut rows = RowBatchBuilder::with_capacity(self.row_bytes + ENTRY_HEADER_BYTES * self.rows.len());
+        self.rows.into_iter().for_each(|(row, diff)| rows.push(&row, diff));
+        UpdateBatch { errors: self.errors.into_iter().collect(), ..UpdateBatch::new(timestamp, rows.finish()) }
     }
 }
 
@@ -286,6 +290,19 @@ impl Transition {
     pub fn get_state_bytes(&self) -> usize {
         let difference = self.shared.difference.lock();
         difference.row_bytes + difference.rows.capacity() * size_of::<(Row, Diff)>() + self.shared.progress.borrow().1
+    }
+
+    /// Fails with 53200 unless the worker has memory for the switch to a staged definition, which cannot be refused after the
+    /// commit. The changelog then copies the difference, and the store its insertions. They may take one step beyond the reserve for cuts.
+    pub fn check_switch_memory(&self) -> SqlResult<()> {
+        let difference = self.shared.difference.lock();
+        if !self.runs_staged_definition() || difference.row_bytes <= SMALL_RESERVATION_BYTES {
+            return Ok(());
+        }
+        let insertions = difference.rows.iter().filter(|(_, diff)| **diff > 0);
+        let byte_count = difference.row_bytes + insertions.map(|(row, _)| row.as_bytes().len()).sum::<usize>();
+        let pool = MemoryPool::get_current();
+        pool.check_allocation(MemoryClass::Cut, byte_count.saturating_sub(pool.get_step_bytes()))
     }
 
     /// Returns whether the staged definition runs beside this one. A replay ends before it takes over.

@@ -159,3 +159,25 @@ async fn the_indexes_of_a_view_yield_to_a_large_change_and_to_a_rebuild() {
         assert_peak_within_cap(&cluster, "compute-0", LIMIT_MIB);
     }
 }
+
+#[tokio::test]
+async fn a_replacement_whose_switch_does_not_fit_is_refused() {
+    const LIMIT_MIB: u64 = 330;
+    let limit_flag = format!("--set=compute.memory-limit-bytes={}", LIMIT_MIB << 20);
+    let cluster = TestCluster::start(&build_flags(&["--ingest-workers=1", &limit_flag]));
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE pages AS SELECT generate_series(1, 1000) AS id").await;
+    let define_view = |row_bytes: usize| {
+        let query = format!("SELECT id, repeat(md5(id::text), {}) AS body FROM pages", row_bytes / 32);
+        format!("CREATE OR REPLACE MATERIALIZED VIEW bodies WITH (PARTITIONS = 1) AS {query}")
+    };
+    let lookup = "SELECT length(body) FROM bodies WHERE id = 5";
+    query_rows(&client, &define_view(25_600)).await;
+    assert_eq!(query_integer(&client, lookup).await, 25_600);
+    // The new rows fit beside the old ones, but not their copies at the switch.
+    assert_eq!(query_error(&client, &define_view(102_400)).await.0, "53200");
+    assert_eq!(query_integer(&client, lookup).await, 25_600);
+    query_rows(&client, &define_view(12_800)).await;
+    assert_eq!(query_integer(&client, lookup).await, 12_800);
+    assert_peak_within_cap(&cluster, "compute-0", LIMIT_MIB);
+}
