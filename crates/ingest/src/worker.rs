@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use futures::StreamExt;
 use parking_lot::{Mutex, RwLock};
 use tidemark_catalog::Item;
 use tidemark_catalog::metadata::{LogDescriptor, Metadata};
@@ -161,6 +162,11 @@ pub fn list_tables(metadata: &Metadata, log: LogId) -> impl Iterator<Item = (Par
 fn count_file_bytes(directory: &Path) -> u64 {
     let paths = fs::list_directory(directory).unwrap_or_default();
     paths.iter().filter_map(|path| fs::File::open(path).ok()?.get_length().ok()).sum()
+}
+
+/// Returns how many logs may be opened at the same time. Each reads one whole segment at a time.
+fn compute_max_opening_count() -> usize {
+    (MemoryPart::Snapshots.bound_bytes(usize::MAX) / GroupOptions::default().segment_bytes as usize).max(1)
 }
 
 /// Returns whether the disk has failed an operation. Other errors refuse the contents of the files.
@@ -340,7 +346,8 @@ impl Worker {
         let missing = missing.filter(|(log, _)| !self.retry_times.read().contains_key(log));
         let starts: Vec<_> =
             missing.map(|(&log, descriptor)| self.start_replica(log, descriptor, exclusive_log.is_some())).collect();
-        let results = futures::future::join_all(starts).await;
+        let results: Vec<_> =
+            futures::stream::iter(starts).buffer_unordered(compute_max_opening_count()).collect().await;
         let mut removal_errors = BTreeMap::new();
         for &log in unassigned.into_keys() {
             if let Err(error) = self.remove_replica(log).await {
@@ -410,7 +417,8 @@ impl Worker {
         self.clear_storage_error(log);
         let replay_directory = (!is_exclusive && self.disk_replay_logs.lock().remove(&log))
             .then(|| self.log_directory.join(log.to_string()));
-        let replica = ReplicaHandle::start(self.context.clone(), log, descriptor.created_at, group, replay_directory);
+        let replica =
+            ReplicaHandle::start(self.context.clone(), log, descriptor.created_at, group, replay_directory, is_restart);
         self.replicas.write().insert(log, replica);
         tracing::info!(%log, "started a log replica");
         Ok(())

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 use super::ReplicaContext;
 use super::disk_replay::DiskReplay;
-use super::memory_bounds::BoundedLoader;
+use super::memory_bounds::{BoundedLoader, compute_election_reserve};
 use crate::checkpoint::{CheckpointHeader, CheckpointReader};
 use crate::protocol::{BatchDecoder, CutEntry, LogCut, Record};
 use crate::tables::Tables;
@@ -310,9 +310,12 @@ impl CutReader {
         // This metadata has every table of the checkpoint, unless it was dropped.
         self.context.worker.control.wait_for_metadata(reader.header.metadata_version).await;
         let context = self.context.clone();
+        // Only a replica that has applied nothing yet gets a replay on disk after a failure.
+        let is_first_load = !context.is_restart && context.applied_timestamp.load(Ordering::Relaxed) == 0;
+        let reserved_bytes = if is_first_load { compute_election_reserve(file_bytes) } else { 0 };
         let load_tables = move || {
-            let mut loader =
-                BoundedLoader { disk_replay: DiskReplay::start_if_required(&context)?, context, dropped_bytes: 0 };
+            let disk_replay = DiskReplay::start_if_required(&context)?;
+            let mut loader = BoundedLoader { disk_replay, context, dropped_bytes: 0, reserved_bytes };
             reader.load_tables(&mut loader).map(|loaded| (loaded, loader))
         };
         let ((header, tables), BoundedLoader { dropped_bytes, disk_replay, .. }) =

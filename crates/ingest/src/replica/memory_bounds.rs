@@ -27,6 +27,11 @@ use crate::memory_grants::ROW_OVERHEAD_BYTES;
 use crate::table_writer::{SLICE_BYTES, SLICE_CHANGE_COUNT, TableWriter};
 use crate::tables::{SliceScheduler, Table};
 
+/// After an election, the leader sends retained entries to its followers again. Their copies take about this much.
+const ELECTION_BYTES: usize = 56 << 20;
+/// The memory of a worker before it loads anything.
+const IDLE_BYTES: u64 = 40 << 20;
+
 /// The tables that the data plane serves.
 pub(super) type Registrations = BTreeMap<PartitionId, HostedPartition>;
 
@@ -38,8 +43,12 @@ pub(super) fn get_memory_timeout(is_served: bool) -> std::time::Duration {
 /// Blocks until the worker has memory for cuts, or fails with 53200. The next slice can resize an index to `resize_bytes`, which
 /// may exceed that threshold by one step.
 fn wait_for_memory(is_served: bool, resize_bytes: usize) -> SqlResult<()> {
+    wait_for_free_bytes(is_served, resize_bytes.saturating_sub(MemoryPool::get_current().get_step_bytes()))
+}
+
+fn wait_for_free_bytes(is_served: bool, byte_count: usize) -> SqlResult<()> {
     let (pool, mut deadline) = (MemoryPool::get_current(), None);
-    while let Err(error) = pool.check_allocation(MemoryClass::Cut, resize_bytes.saturating_sub(pool.get_step_bytes())) {
+    while let Err(error) = pool.check_allocation(MemoryClass::Cut, byte_count) {
         if Instant::now() >= *deadline.get_or_insert_with(|| Instant::now() + get_memory_timeout(is_served)) {
             return Err(error);
         }
@@ -116,6 +125,9 @@ impl SliceScheduler for BoundedWriter<'_> {
         let class = if self.is_served { MemoryClass::Release } else { MemoryClass::Growth };
         let (timestamp, mut spill, mut claim) = (writer.get_timestamp(), None, None);
         let mut filter = IntermediateRowFilter::default();
+        let estimate_resize_bytes = |writer: &TableWriter, table: &Table| {
+            table.store.estimate_resize_bytes(writer.estimate_insertion_count().min(SLICE_CHANGE_COUNT))
+        };
         while !writer.is_complete() {
             let mut needs_memory = false;
             if self.applied_bytes >= SLICE_BYTES {
@@ -132,9 +144,14 @@ impl SliceScheduler for BoundedWriter<'_> {
                     }
                     // Sealing frees the old versions of the earlier slices, so it must not wait for their memory.
                     if !writer.has_unsealed_changes() {
-                        let added_count = writer.estimate_insertion_count().min(SLICE_CHANGE_COUNT);
-                        wait_for_memory(self.is_served, table.store.estimate_resize_bytes(added_count))?;
+                        wait_for_memory(self.is_served, estimate_resize_bytes(&writer, table))?;
                     }
+                }
+            } else if !self.is_served {
+                // No grant has admitted the writes of a replay, so even a small one can start a resize that does not fit.
+                let resize_bytes = estimate_resize_bytes(&writer, table);
+                if resize_bytes > MemoryPool::get_current().get_step_bytes() {
+                    wait_for_memory(false, resize_bytes)?;
                 }
             }
             self.applied_bytes += writer.apply_slice(table, needs_memory);
@@ -150,6 +167,14 @@ impl SliceScheduler for BoundedWriter<'_> {
     }
 }
 
+/// Returns the memory that the first load of a checkpoint of `file_bytes` leaves free. One that exceeds the memory would
+/// otherwise wait at the threshold of cuts, and on a small worker an election does not fit the two steps between that and the cap.
+pub(super) fn compute_election_reserve(file_bytes: u64) -> usize {
+    let pool = MemoryPool::get_current();
+    let exceeds_memory = file_bytes + IDLE_BYTES > pool.get_threshold_bytes(MemoryClass::Cut) as u64;
+    if exceeds_memory { ELECTION_BYTES.saturating_sub(2 * pool.get_step_bytes()) } else { 0 }
+}
+
 /// Loads the tables of one checkpoint that still exist.
 pub(super) struct BoundedLoader {
     pub context: Arc<ReplicaContext>,
@@ -157,6 +182,8 @@ pub(super) struct BoundedLoader {
     pub dropped_bytes: u64,
     /// Takes all rows, if it is set.
     pub disk_replay: Option<DiskReplay>,
+    /// The rows leave this much free below the threshold of cuts.
+    pub reserved_bytes: usize,
 }
 
 impl LoadPolicy for BoundedLoader {
@@ -172,7 +199,7 @@ impl LoadPolicy for BoundedLoader {
     fn store_rows(&mut self, partition: PartitionId, table: &mut Table, rows: &RowBatch) -> anyhow::Result<()> {
         match &mut self.disk_replay {
             Some(replay) => replay.insert_rows(partition, &table.key_columns, rows).map_err(ConsensusError::Storage)?,
-            None => load_rows(table, rows)?,
+            None => wait_for_free_bytes(false, self.reserved_bytes).and_then(|()| load_rows(table, rows))?,
         }
         Ok(())
     }

@@ -71,6 +71,8 @@ struct ReplicaContext {
     input_sizes: InputSizes,
     /// Where a [`DiskReplay`] keeps the rows, until it has ended.
     replay_directory: Mutex<Option<PathBuf>>,
+    /// Whether an earlier replica of the log has stopped in this process.
+    is_restart: bool,
     /// `None` until the tables have been served.
     recovery_state: Mutex<Option<RecoveryState>>,
 }
@@ -99,6 +101,7 @@ impl ReplicaHandle {
         created_at: Timestamp,
         group: Group,
         replay_directory: Option<PathBuf>,
+        is_restart: bool,
     ) -> Self {
         let context = Arc::new(ReplicaContext {
             worker,
@@ -111,6 +114,7 @@ impl ReplicaHandle {
             discarded_timestamp: AtomicU64::new(0),
             input_sizes: InputSizes::default(),
             replay_directory: Mutex::new(replay_directory),
+            is_restart,
             recovery_state: Mutex::default(),
         });
         let (requests, request_receiver) = mpsc::unbounded_channel();

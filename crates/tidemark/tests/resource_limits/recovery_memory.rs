@@ -4,11 +4,13 @@ use std::path::Path;
 
 use crate::common::{TestCluster, query_integer, query_rows, wait_until, wait_until_rows};
 use crate::resource_limits::{
-    assert_peak_within_cap, insert_documents, restart_with_ingest_limit, start_with_ingest_limit, try_statement,
+    assert_peak_within_cap, insert_documents, read_process_status, restart_with_ingest_limit, start_with_ingest_limit,
+    try_statement,
 };
 
 const NO_CHECKPOINTS: &str = "--set=ingest.checkpoint-bytes=10000000000";
 const LONG_HISTORY: &str = "--set=coordinator.default-history=1h";
+const REQUIRED_LIMIT_PREFIX: &str = "needs up to --memory-limit-bytes=";
 
 /// Returns the size of the current checkpoint of log 0, unless it has none or is replacing it.
 fn find_checkpoint_bytes(cluster: &TestCluster) -> Option<u64> {
@@ -17,6 +19,15 @@ fn find_checkpoint_bytes(cluster: &TestCluster) -> Option<u64> {
     let paths = std::fs::read_dir(&directory).unwrap().filter_map(|entry| Some(entry.ok()?.path()));
     let [path] = &Vec::from_iter(paths.filter(|path| is_checkpoint(path)))[..] else { return None };
     Some(path.metadata().ok()?.len()).filter(|_| directory.join("snapshot.manifest").exists())
+}
+
+/// Returns the output of `tidemark logs` once a replica has stopped for lack of memory.
+async fn wait_for_memory_failure(cluster: &TestCluster) -> String {
+    wait_until(async || {
+        let report = String::from_utf8(cluster.run_tool(&["logs"]).stdout).unwrap();
+        if report.contains(REQUIRED_LIMIT_PREFIX) { Ok(report) } else { Err(report) }
+    })
+    .await
 }
 
 #[tokio::test]
@@ -118,17 +129,60 @@ async fn a_large_commit_is_replayed_in_the_memory_of_its_rows_or_names_the_limit
     query_rows(&client, "CREATE TABLE pages (id bigint PRIMARY KEY)").await;
     query_rows(&client, "INSERT INTO pages SELECT generate_series(1, 4500000)").await;
     restart_with_ingest_limit(&mut cluster, 128, &[NO_CHECKPOINTS]);
-    let prefix = "needs up to --memory-limit-bytes=";
-    let report = wait_until(async || {
-        let report = String::from_utf8(cluster.run_tool(&["logs"]).stdout).unwrap();
-        if report.contains(prefix) { Ok(report) } else { Err(report) }
-    })
-    .await;
+    let report = wait_for_memory_failure(&cluster).await;
     assert_peak_within_cap(&cluster, "ingest-0", 128);
-    let digits: String = report.split(prefix).nth(1).unwrap().chars().take_while(char::is_ascii_digit).collect();
+    let digits: String =
+        report.split(REQUIRED_LIMIT_PREFIX).nth(1).unwrap().chars().take_while(char::is_ascii_digit).collect();
     let named_limit_mib = digits.parse::<u64>().unwrap() >> 20;
     assert!((224..600).contains(&named_limit_mib), "{report}");
     restart_with_ingest_limit(&mut cluster, 224, &[NO_CHECKPOINTS]);
     assert_eq!(query_integer(&cluster.connect(0).await, "SELECT count(*) FROM pages").await, 4_500_000);
     assert_peak_within_cap(&cluster, "ingest-0", 224);
+}
+
+#[tokio::test]
+async fn a_checkpoint_that_exceeds_the_limit_leaves_memory_for_an_election() {
+    const LIMIT_MIB: u64 = 128;
+    let mut cluster = start_with_ingest_limit(2048, &["--set=ingest.checkpoint-bytes=155000000"]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE documents (id int PRIMARY KEY, body text)").await;
+    insert_documents(&client, "documents", 2400).await;
+    wait_until(async || {
+        find_checkpoint_bytes(&cluster).filter(|size| *size > 152_000_000).ok_or("no large checkpoint".into())
+    })
+    .await;
+    restart_with_ingest_limit(&mut cluster, LIMIT_MIB, &[]);
+    wait_for_memory_failure(&cluster).await;
+    // The worker has no peers, so the memory for their entries has stayed unused.
+    let peak_mib = read_process_status(cluster.get_node("ingest-0").pid, "VmHWM:") >> 10;
+    assert!(peak_mib <= LIMIT_MIB, "the worker took {peak_mib} MiB");
+}
+
+#[tokio::test]
+async fn many_long_logs_are_opened_within_the_limit() {
+    let mut cluster = start_with_ingest_limit(2048, &[]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE pages (id int PRIMARY KEY, body text) PARTITION BY HASH (id) PARTITIONS 8").await;
+    // Each statement writes 4 MB. The rows never change, so they leave no history.
+    let upsert = "INSERT INTO pages SELECT id, repeat('x', 16000) FROM generate_series(1, 256) id \
+        ON CONFLICT (id) DO UPDATE SET body = excluded.body";
+    for _ in 0..70 {
+        query_rows(&client, upsert).await;
+    }
+    restart_with_ingest_limit(&mut cluster, 128, &[]);
+    wait_until_rows(&cluster.connect(0).await, "SELECT count(*) FROM pages", &["256"]).await;
+    assert_peak_within_cap(&cluster, "ingest-0", 128);
+}
+
+#[tokio::test]
+async fn a_replay_of_small_commits_starts_no_resize_that_exceeds_the_cap() {
+    let mut cluster = start_with_ingest_limit(2048, &[NO_CHECKPOINTS]);
+    let client = cluster.connect(0).await;
+    query_rows(&client, "CREATE TABLE pages (id int PRIMARY KEY)").await;
+    for first_id in (0..4_500_000).step_by(8000) {
+        query_rows(&client, &format!("INSERT INTO pages SELECT generate_series({first_id}, {first_id} + 7999)")).await;
+    }
+    restart_with_ingest_limit(&mut cluster, 128, &[NO_CHECKPOINTS]);
+    wait_for_memory_failure(&cluster).await;
+    assert_peak_within_cap(&cluster, "ingest-0", 128);
 }
