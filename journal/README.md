@@ -436,6 +436,10 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1292: three large regular expressions of one statement are compiled again for each row](bugs/C1292-large-patterns-evict-each-other.md)
 - [C1293: the answer of a grouped `DISTINCT` aggregate takes a frontend past its limit](bugs/C1293-grouped-distinct-exceeds-frontend-limit.md)
 - [C1321: a correlated subquery that is a key of every grouping set gives 42803 inside an expression](bugs/C1321-subquery-key-beside-rollup.md)
+- [C1340: the switch to a larger definition takes a compute worker past its cap](bugs/C1340-replacement-switch-exceeds-the-cap.md)
+- [C1341: a worker with many long logs exceeds its cap at every start](bugs/C1341-opening-many-logs-exceeds-the-cap.md)
+- [C1342: an election during a replay that does not fit exceeds the cap of a small worker](bugs/C1342-election-during-a-replay-exceeds-the-cap.md)
+- [C1343: a replay of small cuts resizes a primary index past the cap](bugs/C1343-small-cuts-resize-an-index-past-the-cap.md)
 - [C1360: a periodic `TRUNCATE` keeps a source from ever finishing its snapshot](bugs/C1360-periodic-truncate-starves-snapshot.md)
 - [C1361: a source that is the only synchronous standby blocks a commit with `LOCK TABLE`, and reports `running`](bugs/C1361-locked-table-blocks-synchronous-commit.md)
 - [C1362: no snapshot succeeds while one rewrite of a table follows the other without a pause](bugs/C1362-continuous-rewrites-fail-snapshots.md)
