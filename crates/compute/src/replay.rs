@@ -34,6 +34,9 @@ const MIN_ATTEMPT_DURATION: Duration = Duration::from_secs(1);
 /// A reader that is less than this ahead of an attempt that has its inputs waits for it.
 const MIN_PREEMPTION_DISTANCE_MS: u64 = 1000;
 
+/// While all slots are taken, an attempt waits for silent inputs at least this long, and twice as long as its start took.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// An attempt whose inputs have not answered for this long may be what they wait for.
 const BLOCKING_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -171,7 +174,9 @@ impl<'a> Replay<'a> {
                 Err(interruption) => return Err(interruption),
             }
         }
+        let opened_at = Instant::now();
         let (mut pipeline, mut advance) = self.open_pipeline(self.attempt.since, waits).await?;
+        let transfer_duration = opened_at.elapsed();
         let find_preemption = || self.find_later_reader(MIN_PREEMPTION_DISTANCE_MS).map(Interruption::Preempted);
         let _slot = wait_unless_interrupted(view.worker.restoration_slots.acquire(), find_preemption).await?;
         let started_at = Instant::now();
@@ -184,12 +189,18 @@ impl<'a> Replay<'a> {
         }
         let min_duration = MIN_ATTEMPT_DURATION.max(started_at.elapsed());
         let preemptible_at = Instant::now() + min_duration;
+        let full_timeout = stall_timeout.max(min_duration);
+        let short_timeout = (2 * (transfer_duration + started_at.elapsed())).clamp(MIN_STALL_TIMEOUT, full_timeout);
         loop {
             self.apply_advance(&mut pipeline, advance, preemptible_at).await?;
             if self.cursor == self.attempt.last {
                 return Ok(());
             }
-            let result = tokio::time::timeout(stall_timeout.max(min_duration), pipeline.receive_advance()).await;
+            // The inputs may be queued for this slot. A retry at the same time waits in full, so that slow inputs suffice.
+            let is_retry = waits.has_stalled_at_start && self.cursor == self.attempt.since;
+            let has_free_slot = view.worker.restoration_slots.available_permits() > 0;
+            let timeout = if is_retry || has_free_slot { full_timeout } else { short_timeout };
+            let result = tokio::time::timeout(timeout, pipeline.receive_advance()).await;
             let stall = |_| Interruption::Stalled { preferred_since: self.find_later_reader(0) };
             advance = result.map_err(stall)?.map_err(Interruption::Input)?;
         }

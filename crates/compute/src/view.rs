@@ -380,13 +380,15 @@ impl View {
         let get_partition = |as_of| Arc::new(fixed_partition.unwrap_or_else(|| self.register_partition(as_of)));
         let pending_build = self.is_pending().then(|| self.worker.view_memory.register_pending_build());
         let mut pipeline = Pipeline::open(self, SnapshotStart { as_of, movable_view })?;
-        let hydration_guard = self.worker.hydrating_views.subscribe();
         let inputs = pipeline.inputs.clone();
+        // The snapshot of an input view can need a replay, which must not wait for this build.
+        let transfer_guard = inputs.iter().all(|id| self.is_table(id)).then(|| self.worker.hydrating_views.subscribe());
         let mut advance = tokio::select! {
             advance = pipeline.receive_advance() => advance?,
             error = self.wait_for_newer_input(inputs) => return Err(error.into()),
             error = self.wait_for_build_shortage(pending_build.as_ref()) => return Err(error.into()),
         };
+        let hydration_guard = transfer_guard.unwrap_or_else(|| self.worker.hydrating_views.subscribe());
         let as_of = if planted::is_active("start-before-snapshot") { as_of } else { pipeline.as_of };
         let partition = get_partition(as_of);
         let transfer_ms = started_at.elapsed().as_millis();
@@ -595,6 +597,10 @@ impl View {
     fn find_definition_end(&self) -> Option<Timestamp> {
         let metadata = self.worker.control.get_metadata();
         metadata.catalog.find_generation_definition(self.item.id, metadata.get_generation(self.partition)?)?.0
+    }
+
+    fn is_table(&self, input: &PartitionId) -> bool {
+        self.catalog.get_item(input.collection).is_some_and(|item| item.as_table().is_some())
     }
 
     /// Returns when all replicas of an input view start after the snapshot. Such a replica was rebuilt

@@ -42,7 +42,7 @@ pub(crate) struct Worker {
     pub replay_snapshots: SnapshotBudget,
     pub input_sinces: InputSinces,
     pub reporter: FrontierReporter,
-    /// Each view holds a receiver until it has loaded its snapshot.
+    /// Each view holds a receiver until it has loaded its snapshot, except while it waits for that of another view.
     pub hydrating_views: watch::Sender<()>,
     pub restoration_slots: Semaphore,
     pub hydration_queue: HydrationQueue,

@@ -158,6 +158,57 @@ async fn replays_through_the_former_generations_of_their_inputs_do_not_stall() {
     assert_eq!(fetch_all_changes().await, expected);
 }
 
+/// Replaces a chain of split views from the last to the first, kills their worker, and resumes from before that.
+async fn check_resume_through_replaced_chain(resumes_before_kill: bool) {
+    const VIEW_COUNT: usize = 12;
+    let topology =
+        ["--coordinators=1", "--frontends=1", "--ingest-workers=1", "--clusters=1", "--workers-per-cluster=1"];
+    let settings =
+        ["--restart-delay=100ms", "--set=compute.rebuild-lookback=100ms", "--set=coordinator.default-history=60s"];
+    let cluster = TestCluster::start(&[&topology[..], &settings].concat());
+    let client = connect_client(&cluster).await;
+    let define_view = async |index: usize, addend: i32| {
+        let query = format!("SELECT weight + {addend} AS weight FROM v{}", index - 1);
+        query_rows(&client, &format!("CREATE OR REPLACE MATERIALIZED VIEW v{index} WITH (PARTITIONS = 2) AS {query}"))
+            .await;
+    };
+    query_rows(&client, "CREATE TABLE v0 AS SELECT 0 AS weight").await;
+    for index in 1..=VIEW_COUNT {
+        define_view(index, 0).await;
+    }
+    // The hold of this archive keeps the former generations.
+    let last_view = format!("v{VIEW_COUNT}");
+    let retained_view = format!("CREATE MATERIALIZED VIEW report WITH (RETAIN HISTORY FOR '1h') AS TABLE {last_view}");
+    query_rows(&client, &retained_view).await;
+    query_rows(&client, "TABLE report").await;
+    let position = subscribe_briefly(&client, &last_view).await;
+    for index in (1..=VIEW_COUNT).rev() {
+        define_view(index, 1).await;
+    }
+    let mut expected =
+        Vec::from_iter((0..VIEW_COUNT).flat_map(|weight| [format!("-1|{weight}"), format!("1|{}", weight + 1)]));
+    expected.sort();
+    if resumes_before_kill {
+        assert_eq!(fetch_changes(&client, &last_view, position).await, expected);
+    }
+    cluster.get_node("compute-0").send_signal(libc::SIGKILL);
+    query_rows(&client, "SET statement_timeout = '35s'").await;
+    assert_eq!(fetch_changes(&client, &last_view, position).await, expected);
+}
+
+/// Each former generation ends before that of its input, so its hydration needs a replay of that one.
+#[tokio::test]
+async fn a_replay_does_not_wait_for_the_hydration_that_needs_it() {
+    check_resume_through_replaced_chain(false).await;
+}
+
+/// The former generations are rebuilt at the time of the first resume. Each replay then has a snapshot at once, and stalls
+/// where its input is replaced.
+#[tokio::test]
+async fn small_replays_that_stall_leave_the_slots_to_their_inputs() {
+    check_resume_through_replaced_chain(true).await;
+}
+
 #[tokio::test]
 async fn a_position_outlives_the_default_history_of_an_input_between_two_quick_replacements() {
     let (_cluster, client) = start_cluster(1, &[]).await;
