@@ -75,6 +75,8 @@ pub(crate) struct View {
     pub task_control: TaskControl,
     /// Notified at each publication that the view is far enough behind to [skip](crate::skipping).
     pub has_fallen_behind: Notify,
+    /// Notified with `has_fallen_behind` once the definition of the generation is replaced.
+    pub may_have_ended: Notify,
     /// Whether the latest build has yet to choose the time of its snapshot.
     pub is_awaiting_admission: AtomicBool,
     /// The time of the snapshot of the latest build.
@@ -107,6 +109,7 @@ impl View {
             generation,
             is_cancelled: Arc::default(),
             has_fallen_behind: Notify::new(),
+            may_have_ended: Notify::new(),
             is_awaiting_admission: AtomicBool::new(false),
             as_of: AtomicU64::new(0),
             sampled_since: AtomicU64::new(0),
@@ -433,6 +436,7 @@ impl View {
                 error = memory.wait_for_stop() => return Err(error.into()),
                 () = async { tokio::time::sleep(MAINTENANCE_INTERVAL).await }, if is_blocked => continue,
                 advance = run_in_later_poll(pipeline.receive_advance()), if !is_blocked => advance?,
+                () = self.wait_for_definition_end(&partition), if !is_before_replacement => continue,
             };
             self.promote_if_current(advance.upper, &mut is_promoted);
             step_working_set.prefetch_memory(|working_set| {
@@ -594,9 +598,20 @@ impl View {
     }
 
     /// Returns the time at which the definition of the partition's generation was replaced.
-    fn find_definition_end(&self) -> Option<Timestamp> {
+    pub fn find_definition_end(&self) -> Option<Timestamp> {
         let metadata = self.worker.control.get_metadata();
         metadata.catalog.find_generation_definition(self.item.id, metadata.get_generation(self.partition)?)?.0
+    }
+
+    /// Returns once `partition` has every time of a replaced definition. An earlier stage sends nothing after those, so a
+    /// pipeline whose last advance needed no step would keep waiting instead of reporting its end.
+    async fn wait_for_definition_end(&self, partition: &HostedPartition) {
+        loop {
+            self.may_have_ended.notified().await;
+            if self.find_definition_end().is_some_and(|end| partition.get_store().get_upper() >= end) {
+                return;
+            }
+        }
     }
 
     fn is_table(&self, input: &PartitionId) -> bool {

@@ -94,9 +94,12 @@ impl Placements {
         let timestamp = self.worker.control.get_published().timestamp.saturating_sub(MIN_ESTIMATE_MS);
         // The readers of a copy do not wait for it.
         let views = frontiers.list_partitions_behind(timestamp).filter(|id| !id.is_copy());
-        views
-            .filter_map(|id| self.running_views.get(&id))
-            .for_each(|running| running.view.has_fallen_behind.notify_one());
+        for RunningView { view, .. } in views.filter_map(|id| self.running_views.get(&id)) {
+            view.has_fallen_behind.notify_one();
+            if view.find_definition_end().is_some() {
+                view.may_have_ended.notify_one();
+            }
+        }
     }
 
     fn report_utilizations(&mut self) {

@@ -54,6 +54,24 @@ async fn a_view_that_is_stuck_in_a_step_is_replaced_only_by_a_query_that_works()
 }
 
 #[tokio::test]
+async fn a_split_view_that_has_reached_its_replacement_keeps_its_default_history() {
+    let (_cluster, client) = start_with_flags(&["--set=coordinator.default-history=300s"]).await;
+    let define_view = |addend: i32| {
+        let query = format!("SELECT depot, count(*) + {addend} AS count FROM scans GROUP BY depot");
+        format!("CREATE OR REPLACE MATERIALIZED VIEW counts WITH (PARTITIONS = 3) AS {query}")
+    };
+    query_rows(&client, "CREATE TABLE scans AS SELECT 7 AS depot").await;
+    query_rows(&client, &define_view(0)).await;
+    assert_eq!(query_rows(&client, "TABLE counts").await, ["7|1"]);
+    let timestamp = query_integer(&client, "SELECT mz_now()").await;
+    let replaced_at = commit_sql(&client, &define_view(1)).await;
+    // A generation that no hold needs is stalled at a lag of 2 s.
+    wait_until_rows(&client, &format!("SELECT mz_now() > {}", replaced_at + 4000), &["t"]).await;
+    assert_eq!(query_rows(&client, &format!("TABLE counts AS OF {timestamp}")).await, ["7|1"]);
+    assert_eq!(query_rows(&client, "TABLE counts").await, ["7|2"]);
+}
+
+#[tokio::test]
 async fn a_retained_view_that_has_never_hydrated_archives_an_error_and_then_its_replacement() {
     let (_cluster, client) = start_with_flags(&[]).await;
     query_rows(&client, "CREATE TABLE scans AS SELECT generate_series(1, 30000) AS id").await;
