@@ -15,3 +15,6 @@ The resume takes about 4 s.
 **Cost.** An attempt that started within 0.5 s can start again after a pause of its input that it would have outlasted.
 
 **Test.** `small_replays_that_stall_leave_the_slots_to_their_inputs` (`history/changed_inputs.rs`).
+
+**What remains.** An attempt that waits for its inputs looks for a later reader only once per second, so each level of a chain can still take that long. With these fixes, the slowest of 33 runs of the fuzzer
+needed 28 s, with `--default-history=60s` on busy cores. Before them it was 61 s, in about 170 runs.
