@@ -435,6 +435,9 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1291: a third of the frontend's limit bounds the worker's state for a grouped aggregate](bugs/C1291-frontend-limit-bounds-grouped-state.md)
 - [C1292: three large regular expressions of one statement are compiled again for each row](bugs/C1292-large-patterns-evict-each-other.md)
 - [C1293: the answer of a grouped `DISTINCT` aggregate takes a frontend past its limit](bugs/C1293-grouped-distinct-exceeds-frontend-limit.md)
+- [C1300: after a restart that follows replacements, replays wait for the hydrations that need them](bugs/C1300-replays-wait-for-hydrations-that-need-them.md)
+- [C1301: a split view loses its default history 2 s after a replacement](bugs/C1301-replaced-split-view-loses-default-history.md)
+- [C1302: small replays that stall keep the slots from their inputs](bugs/C1302-stalled-replays-fill-the-slots.md)
 - [C1321: a correlated subquery that is a key of every grouping set gives 42803 inside an expression](bugs/C1321-subquery-key-beside-rollup.md)
 - [C1340: the switch to a larger definition takes a compute worker past its cap](bugs/C1340-replacement-switch-exceeds-the-cap.md)
 - [C1341: a worker with many long logs exceeds its cap at every start](bugs/C1341-opening-many-logs-exceeds-the-cap.md)
