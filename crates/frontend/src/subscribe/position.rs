@@ -95,9 +95,11 @@ pub fn find_upgrade_after(timestamp: Timestamp, lineage: &Lineage, catalog: &Cat
     lineage.find_upgrade_after(timestamp).into_iter().chain(catalog.find_restored_upgrade_after(timestamp)).min()
 }
 
-/// Returns whether `id` is a materialized view that retains history.
+/// Returns whether `id` is a materialized view that retains history, in `catalog` or at present. An archive can have
+/// times before the `ALTER` that has created it.
 pub(super) fn is_archived_view(id: CollectionId, catalog: &Catalog) -> bool {
-    catalog.get_item(id).is_some_and(|item| item.as_table().is_none() && item.get_retain_history_ms() > 0)
+    let mut items = [catalog, catalog.get_current()].into_iter().filter_map(|catalog| catalog.get_item(id));
+    items.any(|item| item.as_table().is_none() && item.get_retain_history_ms() > 0)
 }
 
 /// Fails with 72000 if a subscription to `relation` from `as_of` would continue the rows that an earlier build has

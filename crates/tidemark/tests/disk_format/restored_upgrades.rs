@@ -116,6 +116,38 @@ async fn a_subscription_that_ends_before_an_upgrade_gets_no_change_of_the_new_bu
     assert_eq!(query_rows(&client, &format_subscription(1)).await, expected);
 }
 
+fn record_upgrade(backup_directory: &Path, upgraded_at: i64) {
+    let manifest_path = backup_directory.join("manifest.json");
+    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&manifest_path).unwrap()).unwrap();
+    manifest["upgrades"] = json!([upgraded_at]);
+    manifest.as_object_mut().unwrap().remove("checksum");
+    std::fs::write(manifest_path, manifest.to_string()).unwrap();
+}
+
+/// The rename makes the subscription run in the catalog of its start, in which the view retains no history.
+#[tokio::test]
+async fn a_subscription_from_before_the_retention_of_a_view_does_not_cross_an_upgrade() {
+    let original = TestCluster::start(&[&TOPOLOGY[..], &["--set=coordinator.default-history=1h"]].concat());
+    let (client, backup_directory) = (original.connect(0).await, tempfile::tempdir().unwrap());
+    query_rows(&client, "CREATE TABLE parts (id int); CREATE MATERIALIZED VIEW labels AS TABLE parts").await;
+    query_rows(&client, "INSERT INTO parts VALUES (1)").await;
+    let start = query_integer(&client, "SELECT mz_now() FROM labels").await;
+    query_rows(&client, "ALTER MATERIALIZED VIEW labels SET (RETAIN HISTORY FOR '1h')").await;
+    query_rows(&client, "INSERT INTO parts VALUES (2)").await;
+    let upgraded_at = query_integer(&client, "SHOW last_commit_timestamp").await;
+    query_rows(&client, "ALTER MATERIALIZED VIEW labels RENAME TO names").await;
+    run_tool(&original, "backup", backup_directory.path());
+    drop(original);
+    record_upgrade(backup_directory.path(), upgraded_at);
+    let restored = TestCluster::start_small();
+    run_tool(&restored, "restore", backup_directory.path());
+    let client = restored.connect(0).await;
+    let subscription = format!("SUBSCRIBE labels AS OF {start} UP TO {upgraded_at}");
+    assert_eq!(query_rows(&client, &subscription).await, [format!("{start}|1|1")]);
+    let (state, message) = query_error(&client, &format!("{subscription} + 1")).await;
+    assert!(state == "72000" && message.contains("precedes an upgrade"), "{message}");
+}
+
 #[tokio::test]
 async fn a_replay_before_an_upgrade_needs_no_memory_for_the_rows_of_its_last_time() {
     let (original, backup_directory) = (TestCluster::start_small(), tempfile::tempdir().unwrap());
@@ -131,11 +163,7 @@ async fn a_replay_before_an_upgrade_needs_no_memory_for_the_rows_of_its_last_tim
     query_rows(&client, &format!("SET min_timestamp = {upgraded_at}; INSERT INTO parts VALUES (1000)")).await;
     run_tool(&original, "backup", backup_directory.path());
     drop(original);
-    let manifest_path = backup_directory.path().join("manifest.json");
-    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&manifest_path).unwrap()).unwrap();
-    manifest["upgrades"] = json!([upgraded_at]);
-    manifest.as_object_mut().unwrap().remove("checksum");
-    std::fs::write(manifest_path, manifest.to_string()).unwrap();
+    record_upgrade(backup_directory.path(), upgraded_at);
     let restored = TestCluster::start(&[&TOPOLOGY[..], &["--set=frontend.max-result-bytes=1000000"]].concat());
     run_tool(&restored, "restore", backup_directory.path());
     let subscription = format!("SUBSCRIBE labels AS OF {start} UP TO {upgraded_at}");
