@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tidemark_client::{
-    IntrospectionClient, LookupMonitor, NodeContext, PeekClient, ReadCoordinator, StreamClient, WriteAdmission,
-    WriteClient,
+    IntrospectionClient, LookupMonitor, NodeContext, PeekClient, ReadCoordinator, StreamClient, StreamOptions,
+    WriteAdmission, WriteClient,
 };
 use tidemark_dataplane::PartitionCache;
 use tidemark_query::ClusterSource;
@@ -72,7 +72,14 @@ pub async fn start(node: NodeContext, mut config: Config) -> anyhow::Result<Fron
     grow_descriptor_table(&listener, config.max_connections);
     let streams = StreamContext {
         control: node.control.clone(),
-        client: StreamClient::with_write_delay(&node, SUBSCRIPTION_WRITE_DELAY),
+        client: StreamClient::with_options(
+            &node,
+            StreamOptions {
+                write_delay: SUBSCRIPTION_WRITE_DELAY,
+                accepts_earlier_results: true,
+                ..StreamOptions::default()
+            },
+        ),
         timer: PublicationTimer::start(node.control.watch_published()),
     };
     let read_runtime = OwnedRuntime::start_pool("read", worker_count, ThreadPriority::Interactive)?;

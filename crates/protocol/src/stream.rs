@@ -85,6 +85,9 @@ pub enum StreamRequest {
         max_message_bytes: usize,
         /// Whether the stream starts as after [`StreamRequest::Promote`].
         is_serving: bool,
+        /// Whether the times of a view before an upgrade may come from its archive. An earlier build can have written other
+        /// rows there, and no change leads from those to the rows of the replica. All streams of a connection agree in it.
+        accepts_earlier_results: bool,
     },
     /// The consumers of this connection need nothing before it is published, so writes may wait for
     /// `delay`, or until the worker reports its upper.

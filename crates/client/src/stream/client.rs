@@ -30,16 +30,20 @@ const REVIEW_PERIOD: u64 = 100;
 /// What a client asks of the workers that serve its streams.
 #[derive(Clone, Copy, Debug)]
 pub struct StreamOptions {
-    /// See [`StreamClient::with_write_delay`].
+    /// For consumers that use a timestamp only once it is published. The views of a worker finish a cut at different
+    /// times, and it gathers their messages for up to this long.
     pub write_delay: Duration,
     /// A worker fails a stream with 54000 instead of sending it a larger timestamp. A reader receives whole
     /// timestamps, so credit alone does not bound one.
     pub max_message_bytes: usize,
+    /// Whether a stream may read what an earlier build has archived of a view. Its consumer must then check that it does
+    /// not continue with the changes of another build.
+    pub accepts_earlier_results: bool,
 }
 
 impl Default for StreamOptions {
     fn default() -> Self {
-        Self { write_delay: Duration::ZERO, max_message_bytes: usize::MAX }
+        Self { write_delay: Duration::ZERO, max_message_bytes: usize::MAX, accepts_earlier_results: false }
     }
 }
 
@@ -101,12 +105,6 @@ impl StreamClient {
     /// Creates a client whose connections run on the current runtime.
     pub fn new(cluster: impl Into<ClusterView>) -> Self {
         Self::with_options(cluster, StreamOptions::default())
-    }
-
-    /// Creates a client for consumers that use a timestamp only once it is published. The views of a worker
-    /// finish a cut at different times, and it gathers their messages for up to `write_delay`.
-    pub fn with_write_delay(cluster: impl Into<ClusterView>, write_delay: Duration) -> Self {
-        Self::with_options(cluster, StreamOptions { write_delay, ..StreamOptions::default() })
     }
 
     /// Creates a client whose streams all have `options`.

@@ -615,8 +615,15 @@ impl ConsumerState {
         if !write_delay.is_zero() {
             link.send(&StreamRequest::AllowDelay { delay: write_delay });
         }
-        let request =
-            StreamRequest::Open { id, source, start, credit_bytes, max_message_bytes, is_serving: self.is_serving };
+        let request = StreamRequest::Open {
+            id,
+            source,
+            start,
+            credit_bytes,
+            max_message_bytes,
+            is_serving: self.is_serving,
+            accepts_earlier_results: context.options.accepts_earlier_results,
+        };
         let is_open = link.open_route(id, route, &request).is_ok();
         self.sources[index].attempt = Some(Attempt {
             id,

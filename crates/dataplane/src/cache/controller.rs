@@ -103,7 +103,7 @@ pub(super) async fn run_controller(
     let mut controller = Controller {
         streams: StreamClient::with_options(
             cluster.clone(),
-            StreamOptions { write_delay: WRITE_DELAY, max_message_bytes },
+            StreamOptions { write_delay: WRITE_DELAY, max_message_bytes, ..StreamOptions::default() },
         ),
         shared_uppers: SharedUppers::default(),
         selector: CopySelector::default(),

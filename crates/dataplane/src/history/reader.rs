@@ -102,16 +102,18 @@ fn build_refusal(files: &FileSet, timestamp: Timestamp, miss: &MemoryMiss) -> Re
 
 impl HostState {
     /// Starts reading the rows of `selection` and `row_class` of `replica` at `timestamp`, wherever its history is.
+    /// Without `accepts_earlier_results`, the rows are always those that this build computes.
     pub async fn open_scan(
         &self,
         replica: &Replica,
         timestamp: Timestamp,
         selection: Selection,
         row_class: RowClass,
+        accepts_earlier_results: bool,
     ) -> Result<Scan, Refusal> {
         // This precedes the read, which may miss a snapshot that is stored meanwhile.
         let is_final = replica.snapshot_requests.has_request_ended(timestamp);
-        let result = self.open_stored_scan(replica, timestamp, selection, row_class).await;
+        let result = self.open_stored_scan(replica, timestamp, selection, row_class, accepts_earlier_results).await;
         let is_pending = matches!(result, Err(Refusal::Compacted { .. }))
             && !is_final
             && replica.snapshot_requests.request_snapshot(timestamp, &self.cluster.compaction.borrow());
@@ -124,10 +126,11 @@ impl HostState {
         timestamp: Timestamp,
         selection: Selection,
         row_class: RowClass,
+        accepts_earlier_results: bool,
     ) -> Result<Scan, Refusal> {
         let open_archived = |since| self.open_archived_scan(replica.id, timestamp, &selection, row_class, since);
         let local_result = self.open_local_scan(replica.id, Some(replica), timestamp, &selection, row_class).await;
-        self.fall_back_to_archive(replica, timestamp, local_result, open_archived).await
+        self.fall_back_to_archive(replica, timestamp, accepts_earlier_results, local_result, open_archived).await
     }
 
     /// Returns `local_result`, or calls `read_archive` with the local since if `replica` will never have `timestamp`.
@@ -135,12 +138,20 @@ impl HostState {
         &self,
         replica: &Replica,
         timestamp: Timestamp,
+        accepts_earlier_results: bool,
         local_result: Result<T, Refusal>,
         read_archive: impl FnOnce(Timestamp) -> Read,
     ) -> Result<T, Refusal> {
         let get_since =
             || replica.store.get_since().min(self.cluster.compaction.borrow().get_partition_since(replica.id));
         match local_result {
+            // The holds of a dependent extend to this view's inputs, so the replica replays the times that it needs.
+            Err(refusal)
+                if !accepts_earlier_results
+                    && self.cluster.may_have_earlier_results(replica.id.collection, timestamp) =>
+            {
+                Err(refusal)
+            }
             Err(Refusal::Compacted { since }) => Box::pin(read_archive(since)).await,
             // A replay can take any time, so the times before it must not wait for it.
             Err(Refusal::Unavailable) if timestamp < get_since() => {
@@ -177,6 +188,7 @@ impl HostState {
         replica: &Replica,
         after: Timestamp,
         limit_bytes: usize,
+        accepts_earlier_results: bool,
     ) -> Result<ChangePrefix, Refusal> {
         self.check_restore_ended(replica.id, after).await?;
         let local_result = match self.open_local_changes(replica.id, Some(replica), after, limit_bytes) {
@@ -186,7 +198,7 @@ impl HostState {
         let fetch_changes =
             |source| async move { self.history_client.fetch_changes(source, after).await.map(ChangePrefix::Whole) };
         let read_archive = |since| self.ask_archivers(replica.id, since, fetch_changes);
-        self.fall_back_to_archive(replica, after, local_result, read_archive).await
+        self.fall_back_to_archive(replica, after, accepts_earlier_results, local_result, read_archive).await
     }
 
     /// Returns the first success of `fetch` on the other copies of the archive of `partition`. This worker can read

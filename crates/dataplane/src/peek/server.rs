@@ -393,7 +393,7 @@ async fn wait_for_scan(
             Progress::Compacted(peek) => match host.wait_for_replica(peek.partition).await {
                 Ok(replica) => {
                     let (is_ordered, limits) = (peek.is_ordered(), PeekLimits::from(&peek));
-                    let opening = Box::pin(host.open_scan(&replica, timestamp, peek.selection, RowClass::ALL));
+                    let opening = Box::pin(host.open_scan(&replica, timestamp, peek.selection, RowClass::ALL, true));
                     let scan = match wait_with_reports(opening, &report_progress).await {
                         Err(refusal @ Refusal::Compacted { .. }) => {
                             let error = Box::pin(host.find_stored_error(replica.id, timestamp)).await;

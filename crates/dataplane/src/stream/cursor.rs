@@ -27,6 +27,8 @@ pub(super) struct OpenStream {
     /// The connection's [`get_copy_budget_bytes`](super::catch_up::get_copy_budget_bytes), as one permit per byte.
     pub copy_budget: Arc<Semaphore>,
     pub max_message_bytes: usize,
+    /// See [`StreamRequest::Open`](tidemark_protocol::stream::StreamRequest::Open).
+    pub accepts_earlier_results: bool,
     pub credit_bytes: AtomicI64,
     pub has_credit: Notify,
     /// Whether the consumer has been current.

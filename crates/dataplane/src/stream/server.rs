@@ -50,13 +50,22 @@ pub(crate) async fn serve_connection(
     let (mut streams, snapshots) = (HashMap::default(), SnapshotQueue::default());
     while let Ok(request) = receiver.receive().await {
         match request {
-            StreamRequest::Open { id, source, start, credit_bytes, max_message_bytes, is_serving } => {
+            StreamRequest::Open {
+                id,
+                source,
+                start,
+                credit_bytes,
+                max_message_bytes,
+                is_serving,
+                accepts_earlier_results,
+            } => {
                 let stream = Arc::new(OpenStream {
                     id,
                     mfp: source.mfp,
                     sender: sender.clone(),
                     copy_budget: copy_budget.clone(),
                     max_message_bytes,
+                    accepts_earlier_results,
                     credit_bytes: AtomicI64::new(credit_bytes),
                     has_credit: Notify::new(),
                     is_serving: AtomicBool::new(is_serving),
@@ -108,7 +117,7 @@ async fn serve_stream(
     // Fails at once if the changes after the start are gone, unless a view may need only the snapshot for a transaction.
     if !matches!(start, StreamStart::Snapshot { as_of } if task.host.cluster.compaction.borrow().has_transaction_at(as_of))
     {
-        task.host.read_changes(&task.replica, start.get_since(), 0).await?;
+        task.host.read_changes(&task.replica, start.get_since(), 0, stream.accepts_earlier_results).await?;
     }
     task = match start {
         StreamStart::Snapshot { as_of } => {

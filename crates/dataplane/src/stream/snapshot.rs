@@ -240,8 +240,8 @@ async fn open_scan(
         task.stream.consume_credit(measure_credit_bytes(std::slice::from_ref(&batch)));
         task.stream.sender.send(&StreamResponse::SnapshotChunk { id: task.stream.id, batch }).ok();
     };
-    wait_with_reports(Box::pin(task.host.open_scan(&task.replica, as_of, selection, row_class)), &send_empty_chunk)
-        .await
+    let opening = task.host.open_scan(&task.replica, as_of, selection, row_class, task.stream.accepts_earlier_results);
+    wait_with_reports(Box::pin(opening), &send_empty_chunk).await
 }
 
 /// Sends the snapshot chunks of `members`, of which there is at least one, from scans of all rows.

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidemark_catalog::{Catalog, CatalogOp, RestoreStep};
-use tidemark_client::{HistoryClient, HistorySource, StreamClient, StreamError};
+use tidemark_client::{HistoryClient, HistorySource, StreamClient, StreamError, StreamOptions};
 use tidemark_dataplane::{ArchiveCopier, HistoryDirectory, HistoryFile, HostConfig, upload_file};
 use tidemark_protocol::history::Extent;
 use tidemark_protocol::stream::{StreamSource, StreamStart};
@@ -146,6 +146,35 @@ async fn a_stream_delivers_all_times_before_the_gap_of_its_fastest_source() {
     }
     let expected = StreamError::Compacted { collection: fast_view.collection, timestamp: 119, since: 200 };
     assert_eq!(run_with_timeout(stream.recv()).await, Err(expected));
+}
+
+#[tokio::test]
+async fn a_stream_reads_the_archive_of_an_earlier_build_only_if_it_accepts_earlier_results() {
+    let mut deployment = Deployment::start().await;
+    deployment.client_view.upgraded_at = 150;
+    let (worker, _archiver) = (deployment.start_worker(1).await, deployment.start_worker(2).await);
+    let view = deployment.create_view("totals", &[1]);
+    deployment.retain_history(view, &[2], AS_OF);
+    let hosted = worker.host.create_partition(view, vec![0], 200);
+    rewrite_rows(&hosted, 200, 1);
+    let (client, target) = (HistoryClient::new(deployment.client_view.clone()), HistorySource::new(NodeId(2), view));
+    for (batch, extent) in [
+        (build_batch(AS_OF, &[(7, 7, 1)]), Extent::new_snapshot(AS_OF)),
+        (build_batch(160, &[(8, 8, 1)]), Extent::new_changes(AS_OF + 1..201)),
+    ] {
+        client.write_file(target, None, vec![batch], Some(extent)).await.unwrap();
+    }
+    for (accepts_earlier_results, timestamp, is_served) in [(false, 149, false), (false, 150, true), (true, 149, true)]
+    {
+        let options = StreamOptions { accepts_earlier_results, ..StreamOptions::default() };
+        let streams = StreamClient::with_options(deployment.client_view.clone(), options);
+        for start in [StreamStart::Snapshot { as_of: timestamp }, StreamStart::After { time: timestamp }] {
+            let mut stream = streams.open(vec![StreamSource { partition: view, mfp: None }], start);
+            let refusal = StreamError::Compacted { collection: view.collection, timestamp, since: 200 };
+            let expected = (!is_served).then_some(refusal);
+            assert_eq!(run_with_timeout(stream.recv()).await.err(), expected, "{start:?}, {options:?}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -387,6 +387,7 @@ async fn open_raw_streams(
             credit_bytes: WINDOW_BYTES,
             max_message_bytes: usize::MAX,
             is_serving: true,
+            accepts_earlier_results: false,
         };
         sender.send(&request).unwrap();
     }
@@ -448,6 +449,7 @@ async fn a_snapshot_whose_expression_enlarges_its_rows_has_no_large_message() {
         credit_bytes: WINDOW_BYTES,
         max_message_bytes: usize::MAX,
         is_serving: true,
+        accepts_earlier_results: false,
     };
     sender.send(&request).unwrap();
     let mut row_count = 0;

@@ -109,7 +109,15 @@ fn stream_messages_keep_their_bytes() {
     let starts = [StreamStart::Snapshot { as_of: 5 }, StreamStart::Errors { as_of: 5 }, StreamStart::After { time: 5 }];
     let opens = starts.map(|start| {
         let source = StreamSource { partition: PARTITION, mfp: Some(Arc::new(build_mfp())) };
-        StreamRequest::Open { id: 1, source, start, credit_bytes: 2, max_message_bytes: 3, is_serving: true }
+        StreamRequest::Open {
+            id: 1,
+            source,
+            start,
+            credit_bytes: 2,
+            max_message_bytes: 3,
+            is_serving: true,
+            accepts_earlier_results: false,
+        }
     });
     let requests = [
         StreamRequest::AllowDelay { delay: Duration::from_millis(2) },
