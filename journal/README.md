@@ -450,6 +450,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1383: the replacement of a view that lags by 2 s abandons the time of an open transaction](bugs/C1383-replacement-abandons-a-transaction.md)
 - [C1384: a replacement waits for the dead input of the former query](bugs/C1384-replacement-waits-for-a-dead-input.md)
 - [C1385: a worker that is killed right after the checkpoint for a dropped table keeps its segments](bugs/C1385-killed-worker-keeps-dropped-segments.md)
+- [C1402: The upgrade step for a replaced view's evicted times names the wrong role](bugs/C1402-upgrade-step-names-the-wrong-role.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
@@ -754,6 +755,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1323: ADBC gets one column's values under another name from `AS OF`](bugs/W1323-binary-copy-as-of-has-other-columns.md)
 - [W1364: a source that is the synchronous standby commits half of a transaction with `ATTACH PARTITION`](bugs/W1364-synchronous-standby-splits-attach.md)
 - [W1365: a source commits half of a transaction that truncates one partition and writes another](bugs/W1365-truncated-partition-splits-transaction.md)
+- [W1400: After a quick upgrade, a dependent has a snapshot of the old build and the changes of the new one](bugs/W1400-dependent-mixes-two-builds.md)
+- [W1401: A subscription from before a view's `RETAIN HISTORY` crosses an upgrade](bugs/W1401-subscription-before-retention-crosses-upgrade.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
 - [X2: a writing transaction shows the rows that a temporal view hides](bugs/X2-temporal-view-leak.md)
 - [X3: DDL in one string commits with a revoked privilege](bugs/X3-ddl-commits-with-revoked-privilege.md)
