@@ -7,8 +7,10 @@
 **Cause.** The package's check loops over `selected_resources`. dbt 1.10 fills that in the method that builds the queue of nodes, which a retry overrides, so it is empty there. The check also listed
 `retry` as a command, although `flags.WHICH` is then the repeated command.
 
-**Fix.** Without a selection, the check covers all seeds and tests that the command can run, and the leftover backups of all models. The server already refuses the replacement of a model.
+**Fix.** Without a selection, the check covers all nodes that the command can run.
 
-**Cost.** A retry also fails for a seed or a test that it would not have run.
+**Wrong guess.** The first fix left models to the server's refusal of a rename to `__dbt_backup`. A test of it showed that dbt drops a stock materialized view without that rename.
 
-**Test.** `check_retry_without_quoting` in `tests/clients/dbt_client.py`. Its first version retried a run that the check had refused. Such a run stores no results, so that retry ran nothing.
+**Cost.** A retry also fails for a node that it would not have run.
+
+**Test.** `check_retry_without_quoting` and `check_retry_of_model` in `tests/clients/dbt_client.py`. The first version of the former retried a run that the check had refused. Such a run stores no results, so that retry ran nothing.

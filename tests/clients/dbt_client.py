@@ -97,6 +97,17 @@ def check_retry_without_quoting(directory, connection):
     connection.execute("DROP TABLE docks")
 
 
+def check_retry_of_model(directory, connection):
+    """A retry does not drop the retained history below a stock materialized view."""
+    write_model(directory, "stock", "'materialized_view'", "select id from docks")
+    run_dbt(directory, "run", "--full-refresh", "-s", "stock", expected_error="docks")
+    write_model(directory, "stock", "'materialized_view'", "select 2 as id")
+    connection.execute("CREATE MATERIALIZED VIEW stock WITH (RETAIN HISTORY FOR '1h') AS SELECT 1 AS id")
+    run_dbt(directory, "retry", expected_error="retained history of analytics.stock")
+    (directory / "models/stock.sql").unlink()
+    connection.execute("DROP MATERIALIZED VIEW stock")
+
+
 def check_model_options(directory, connection):
     """The live materializations apply `sql_header` and contracts, and views lose unlisted grants."""
     header = "sql_header=\"SET TIME ZONE 'America/Chicago';\""
@@ -139,6 +150,7 @@ def main():
         subscriber.commit()
         check_retained_history(directory, connection)
         check_retry_without_quoting(directory, connection)
+        check_retry_of_model(directory, connection)
         check_model_options(directory, connection)
     replaced = connection.execute("SELECT name FROM tidemark.objects WHERE replaced_at IS NOT NULL").fetchall()
     assert replaced == [("loads",)], replaced

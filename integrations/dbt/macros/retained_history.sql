@@ -37,11 +37,11 @@
   {{ return(matches) }}
 {% endmacro %}
 
-{# Returns the identifiers of the nodes to check. `dbt retry` does not reveal its selection, so there they are all seeds
-   and tests that the repeated command can run. The server protects the models. #}
+{# Returns the identifiers of the nodes to check. `dbt retry` does not reveal its selection, so there they are all nodes
+   that the repeated command can run. #}
 {% macro list_checked_ids() %}
   {% if selected_resources %} {{ return(selected_resources) }} {% endif %}
-  {% set types = {'build': ['seed', 'test'], 'seed': ['seed'], 'test': ['test']}.get(flags.WHICH, []) %}
+  {% set types = {'build': ['model', 'seed', 'test'], 'run': ['model'], 'seed': ['seed'], 'test': ['test']}[flags.WHICH] %}
   {{ return(graph.nodes.values() | selectattr('resource_type', 'in', types) | map(attribute='unique_id') | list) }}
 {% endmacro %}
 
@@ -62,11 +62,8 @@
       {% elif kept_type and is_full_refresh %}
         {% do tidemark.check_no_retained_history(rows, 'Set full_refresh: false for ' ~ node.name ~ '.') %}
       {% endif %}
-    {% endfor %}
-    {# An interrupted run leaves the former relation under this name, with its dependents. The next run drops it. #}
-    {% for id in selected_resources or graph.nodes if id in graph.nodes %}
-      {% set node = graph.nodes[id] %}
-      {% if node.config.materialized in ['view', 'table', 'incremental', 'materialized_view'] %}
+      {# An interrupted run leaves the former relation under this name, with its dependents. The next run drops it. #}
+      {% if materialized in ['view', 'table', 'incremental', 'materialized_view'] %}
         {% set rows = tidemark.select_relation_rows(retained_rows, node.schema, node.alias[:51] ~ '__dbt_backup') %}
         {% do tidemark.check_no_retained_history(rows, 'Run the models that read it first.') %}
       {% endif %}
