@@ -6,5 +6,7 @@
 **Cause.** The scenario was wrong. It declared the cluster free of overload, although that seed has at least 38 sessions, which start at once, and some send four reads per pipeline. The flag's reference
 promises this error for the seventeenth waiting read. The run has no later violation, which a leak of slots would cause. The 16 waiting reads were not listed.
 
-**Fix.** A seed that draws this flag accepts 53000 with this flag's name before its first fault, as it already did afterwards. All other seeds, and the fixed scenarios with this flag, still refuse it.
-The draws are unchanged. **Cost.** In those seeds, a needless error of this one kind would go unnoticed.
+**Fix.** A seed that draws this flag and all sessions accepts 53000 with this flag's name before its first fault, as it already did afterwards. All other seeds, and the fixed scenarios with this flag, still refuse it.
+The draws are unchanged. A review found the first version too broad, which exempted every seed with the flag.
+
+**Cost.** In those seeds, a needless error of this one kind would go unnoticed.

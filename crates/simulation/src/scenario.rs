@@ -193,7 +193,8 @@ impl Scenario {
             backlog_row_count,
             retains_errors: rand::random(),
             retains_stateless_views: rand::random(),
-            exceeds_parked_peeks: node_flags.iter().any(|(_, flag)| flag.starts_with("--max-parked-peeks")),
+            exceeds_parked_peeks: session_probability == 1.0
+                && node_flags.iter().any(|(_, flag)| flag.starts_with("--max-parked-peeks")),
             ..defaults.workload
         };
         let has_repartitioning = rand::random_bool(0.3);
