@@ -18,4 +18,5 @@ By reading, a leader reads up to eight requests ahead for each follower. A test 
 
 **Test.** `a_checkpoint_that_exceeds_the_limit_leaves_memory_for_an_election` (`resource_limits/recovery_memory.rs`).
 
-**What remains** is [C1342](C1342-election-during-a-replay-exceeds-the-cap.md).
+**What remains** is [C1342](C1342-election-during-a-replay-exceeds-the-cap.md), also for the directory above. With the cap enforced, one worker was killed at 161 MiB in 2 of 3 starts at 4c3e2a5d, and
+the tables were served after its restart. Builds that also bounded the leader's read-ahead peaked at 149 to 158 MiB in 4 of 4 starts, so that bound is the next thing to try.
