@@ -7,5 +7,13 @@
 **Cause,** by reading. The upstream sends no `Truncate` message for such a partition, and repeats the `Relation` message only for that partition. So `unchecked_ids` (source/src/postgres/stream.rs)
 stays empty, and the batch is queued without a check.
 
-**Status.** Open, and no fix was tried. One could treat each transaction that changes a partitioned table like one with a `Relation` message, which costs a check of the catalog per batch of such tables.
-`tests/known_issues/truncated_partition_splits_transaction.py` is the expected failure.
+**Fix.** Each transaction that writes or truncates a partitioned table is treated like one with a `Relation` message: its batch waits for a check of the catalog that has seen it.
+That covers any DDL on its partitions, in an earlier transaction or in that one, also after the write.
+
+**Cost.** One check per batch with such a change. A check covers all transactions that were visible at its start, so a backlog needs one, and batches grow with the load. Under steady writes
+the checks run back to back in one upstream session.
+
+**Limit.** A write to an unpartitioned table causes a check only after DDL on that table, so neither DDL that follows it in its transaction nor DDL on a type or another table does. The periodic check notices those, as the guide says.
+
+**Tests.** `a_removed_partition_and_a_write_to_another_have_one_timestamp`, `a_write_and_a_later_attached_partition_have_one_timestamp` and `a_partitioned_table_advances_under_steady_writes` in `crates/tidemark/tests/sources/partial_transactions.rs`.
+The first two fail without the fix.

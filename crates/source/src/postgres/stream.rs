@@ -5,6 +5,7 @@
 //!
 //! The upstream repeats the `Relation` message of a table after any DDL that concerns it. No later change is queued before a check of the
 //! catalog that has seen that transaction, and no definition from such a check is queued before the stream has passed the check.
+//! DDL on one partition causes no such message for another, so each change of a partitioned table needs that check.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -86,6 +87,8 @@ pub struct StreamReader<'a, 'b> {
     /// See [`PendingSnapshot::is_retry`].
     is_snapshot_retry: bool,
     relations: BTreeMap<u32, Relation>,
+    /// Those of `relations` that are partitioned tables of the source.
+    partitioned_oids: BTreeSet<u32>,
     /// `None` for a table whose changes are ignored.
     converters: BTreeMap<u32, Option<RowConverter>>,
     /// The table of the last `Relation` message, until the next change. The message of a partition follows that of its published root.
@@ -101,7 +104,7 @@ pub struct StreamReader<'a, 'b> {
     checked: Option<Visibility>,
     /// A position that the stream had reached before that check.
     checked_offset: Lsn,
-    /// The later transactions with a `Relation` message.
+    /// The later transactions with a `Relation` message, or with a change of a partitioned table.
     unchecked_ids: Vec<u32>,
     object_names: ObjectNames,
     /// The definitions in `tables` are known to hold only from here on, so nothing is queued earlier.
@@ -135,6 +138,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             snapshot,
             is_snapshot_retry,
             relations: BTreeMap::new(),
+            partitioned_oids: BTreeSet::new(),
             converters: BTreeMap::new(),
             described_oid: None,
             replay,
@@ -207,6 +211,9 @@ impl<'a, 'b> StreamReader<'a, 'b> {
                 {
                     return Ok(step);
                 }
+                if self.partitioned_oids.contains(&oid) && matches!(self.converters.get(&oid), Some(Some(_))) {
+                    self.require_schema_check();
+                }
                 if let Some(Some(converter)) = self.converters.get_mut(&oid)
                     && !(converter.record_object_names(new_row.as_deref().unwrap_or_default(), &mut self.object_names)
                         && converter.convert_change(is_insert, old_row, new_row, &mut self.changes)?)
@@ -220,6 +227,9 @@ impl<'a, 'b> StreamReader<'a, 'b> {
                     if let Some((item, _)) = self.tables.find_table(oid).filter(|_| self.is_followed(oid)) {
                         self.changes.clear_table(item)?;
                         self.tables.record_truncation(oid, self.transaction.unwrap_or_default().0.id);
+                        if self.partitioned_oids.contains(&oid) {
+                            self.require_schema_check();
+                        }
                     }
                 }
             }
@@ -234,13 +244,22 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         Ok(ControlFlow::Continue(()))
     }
 
-    fn record_relation(&mut self, relation: Relation) {
+    /// Makes the batch of the open transaction wait for a check of the catalog that has seen it.
+    fn require_schema_check(&mut self) {
         let id = self.transaction.unwrap_or_default().0.id;
-        if self.tables.find_table(relation.oid).is_some()
-            && self.unchecked_ids.last() != Some(&id)
+        if self.unchecked_ids.last() != Some(&id)
             && !self.checked.as_ref().is_some_and(|checked| checked.includes_transaction(id))
         {
             self.unchecked_ids.push(id);
+        }
+    }
+
+    fn record_relation(&mut self, relation: Relation) {
+        if let Some((_, description)) = self.tables.find_table(relation.oid) {
+            if description.is_partitioned {
+                self.partitioned_oids.insert(relation.oid);
+            }
+            self.require_schema_check();
         }
         self.described_oid = Some(relation.oid);
         self.converters.remove(&relation.oid);
@@ -307,8 +326,14 @@ impl<'a, 'b> StreamReader<'a, 'b> {
     async fn check_schema(&mut self, is_within_snapshot: bool) -> SourceResult<Step> {
         let started_at = Instant::now();
         let (ids, table_oids) = (std::mem::take(&mut self.unchecked_ids), self.tables.list_upstream_oids());
-        let visibility =
-            Visibility::wait_for_transactions(self.client, &ids, &table_oids, self.is_awaiting_standby).await?;
+        let visibility = Visibility::wait_for_transactions(
+            self.client,
+            &ids,
+            self.publication,
+            &table_oids,
+            self.is_awaiting_standby,
+        )
+        .await?;
         let publication = Publication::fetch_description(self.client, self.publication).await?;
         let publication = publication.add_invisible_rows(self.client).await?;
         // A snapshot is right at its own position, and steady DDL would discard each one. The next check requests its successor.

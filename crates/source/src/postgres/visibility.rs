@@ -5,6 +5,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use postgres_protocol::escape::escape_literal;
 use tidemark_repr::SqlResult;
 use tidemark_runtime::timing::{LONG_CALL_TIMEOUT, RETRY_INTERVAL};
 use tokio::time::{Instant, sleep};
@@ -48,11 +49,12 @@ impl Visibility {
 
     /// Waits until the committed transactions `ids` are visible.
     ///
-    /// If they may wait for this source as a synchronous standby, it waits only for those that can have altered one of `table_oids`.
-    /// Meanwhile it sets `is_awaiting_standby`, so that the source reports no position and another standby takes its place.
+    /// If they may wait for this source as a synchronous standby, it waits only for those that can have altered `publication` or one of
+    /// `table_oids`. Meanwhile it sets `is_awaiting_standby`, so that the source reports no position and another standby takes its place.
     pub async fn wait_for_transactions(
         client: &mut Client,
         ids: &[u32],
+        publication: &str,
         table_oids: &[u32],
         is_awaiting_standby: &AtomicBool,
     ) -> SqlResult<Self> {
@@ -63,7 +65,7 @@ impl Visibility {
             let visibility = Self { may_be_standby: may_be_standby == "t", ..Self::parse_text(&position, &snapshot)? };
             let mut pending_ids = Vec::from_iter(ids.iter().filter(|id| !visibility.includes_transaction(**id)));
             if visibility.may_be_standby && !pending_ids.is_empty() {
-                let altering_ids = list_altering_transactions(client, table_oids).await?;
+                let altering_ids = list_altering_transactions(client, publication, table_oids).await?;
                 pending_ids.retain(|id| altering_ids.contains(&id.to_string()));
             }
             is_awaiting_standby.store(visibility.may_be_standby && !pending_ids.is_empty(), Ordering::Relaxed);
@@ -85,14 +87,24 @@ impl Visibility {
     }
 }
 
-/// Lists the transactions with an exclusive lock on one of `table_oids` whose definition may have an invisible successor. A commit keeps
-/// its locks while it waits for a standby.
+/// Lists the transactions that may have invisible DDL on `publication` or on one of `table_oids`. A commit keeps its locks while it waits
+/// for a standby.
 ///
-/// DDL that changes a name, column, key or file, or removes a partition, sets the `xmax` of a visible catalog row. `LOCK TABLE` does not.
-async fn list_altering_transactions(client: &mut Client, table_oids: &[u32]) -> SqlResult<Vec<String>> {
-    let oids = Vec::from_iter(table_oids.iter().map(u32::to_string)).join(",");
+/// - DDL that changes a name, column, key or file, or removes a partition, has an exclusive lock and sets the `xmax` of a visible catalog
+///   row. `LOCK TABLE` sets none.
+/// - `ATTACH PARTITION` has `SHARE UPDATE EXCLUSIVE` on the parent, and an exclusive lock on a table whose row of `pg_class` is new or
+///   replaced. If the parent is new too, its creation has locked a visible ancestor exclusively.
+/// - A change of the members of a publication locks it exclusively.
+/// - A change of its options only sets its `xmax`. If that has no lock, it can be a released subtransaction of any older transaction.
+async fn list_altering_transactions(
+    client: &mut Client,
+    publication: &str,
+    table_oids: &[u32],
+) -> SqlResult<Vec<String>> {
+    let (name, oids) = (escape_literal(publication), Vec::from_iter(table_oids.iter().map(u32::to_string)).join(","));
     let sql = format!(
-        "WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+        "WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted),
+             publication AS (SELECT oid, xmax FROM pg_publication WHERE pubname = {name})
          SELECT transactionid FROM locks WHERE locktype = 'transactionid' AND virtualtransaction IN (
              SELECT virtualtransaction FROM locks
              WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation' AND relation = ANY ('{{{oids}}}') AND EXISTS (
@@ -100,6 +112,21 @@ async fn list_altering_transactions(client: &mut Client, table_oids: &[u32]) -> 
                  UNION ALL SELECT FROM pg_attribute WHERE attrelid = relation AND xmax <> '0'
                  UNION ALL SELECT FROM pg_index WHERE indrelid = relation AND xmax <> '0'
                  UNION ALL SELECT FROM pg_inherits WHERE xmax <> '0'
+             )
+             UNION ALL
+             SELECT virtualtransaction FROM locks LEFT JOIN pg_class ON oid = relation
+             WHERE mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock') AND locktype = 'relation'
+             GROUP BY virtualtransaction
+             HAVING bool_or(mode = 'ShareUpdateExclusiveLock' AND coalesce(relkind, 'p') = 'p')
+                 AND bool_or(mode = 'AccessExclusiveLock' AND pg_class.xmax IS DISTINCT FROM '0')
+                 AND bool_or(relkind = 'p' AND ARRAY(SELECT relid::oid FROM pg_partition_ancestors(oid)) && '{{{oids}}}')
+             UNION ALL
+             SELECT virtualtransaction FROM locks JOIN publication ON objid = oid
+             WHERE mode = 'AccessExclusiveLock' AND classid = 'pg_publication'::regclass
+             UNION ALL
+             SELECT virtualtransaction FROM locks, publication
+             WHERE transactionid = xmax OR (
+                 xmax <> '0' AND age(transactionid) > age(xmax) AND NOT EXISTS (SELECT FROM locks WHERE transactionid = xmax)
              )
          )"
     );

@@ -7,6 +7,7 @@ mod encodings;
 mod fault_schedules;
 mod faults;
 mod ownership;
+mod partial_transactions;
 mod random_changes;
 mod read_waits;
 mod reverted_changes;

@@ -475,7 +475,7 @@ async fn a_synchronous_standby_commits_no_row_that_follows_a_changed_key() {
 }
 
 /// Makes the source of `fixture` the only synchronous standby, and returns an upstream session.
-async fn make_source_synchronous(fixture: &Fixture) -> Client {
+pub async fn make_source_synchronous(fixture: &Fixture) -> Client {
     let upstream = fixture.upstream.connect().await;
     query_rows(&upstream, "ALTER SYSTEM SET synchronous_standby_names = '*'").await;
     fixture.upstream.run_control(&["reload"]);

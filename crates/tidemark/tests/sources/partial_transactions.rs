@@ -1,0 +1,173 @@
+//! Upstream transactions that write a table, and also change its rows through DDL for which the stream has no message.
+
+use super::reverted_changes::make_source_synchronous;
+use super::*;
+
+/// Each transaction of these tests leaves 10 published rows.
+const RATES: &str = "CREATE TABLE rates (version int, lane int, PRIMARY KEY (version, lane)) PARTITION BY LIST (version);
+    CREATE TABLE rates_1 PARTITION OF rates FOR VALUES IN (1); INSERT INTO rates SELECT 1, generate_series(1, 10);
+    CREATE TABLE rates_2 PARTITION OF rates FOR VALUES IN (2); CREATE TABLE rates_3 PARTITION OF rates FOR VALUES IN (3);
+    CREATE TABLE rates_4 PARTITION OF rates FOR VALUES IN (4);
+    CREATE TABLE later_rates PARTITION OF rates FOR VALUES IN (5, 6) PARTITION BY LIST (version);
+    CREATE PUBLICATION feed FOR TABLE rates WITH (publish_via_partition_root)";
+
+async fn start_with_history() -> Fixture {
+    let fixture = Fixture::start(&[RATES]).await;
+    query_rows(&fixture.client, "ALTER TABLE rates SET (RETAIN HISTORY FOR '1h')").await;
+    fixture
+}
+
+/// Commits `change` upstream, and checks that `rates` has 10 rows at each timestamp until it has arrived.
+async fn check_row_counts(fixture: &Fixture, change: &str) {
+    // After this read, the next periodic check is a second away.
+    let start = query_rows(&fixture.client, "SELECT mz_now() FROM rates LIMIT 1").await.remove(0);
+    fixture.upstream.query_rows(change).await;
+    // A read with `real_time_recency` would cause a check.
+    let (reader, query) = (fixture.cluster.connect(0).await, "TABLE rates ORDER BY version, lane");
+    let expected =
+        query_rows(&fixture.upstream.connect().await, "SELECT * FROM rates WHERE lane > 0 ORDER BY 1, 2").await;
+    wait_until_rows(&reader, query, &Vec::from_iter(expected.iter().map(String::as_str))).await;
+    let end = query_rows(&reader, "SELECT mz_now() FROM rates LIMIT 1").await[0].parse::<u64>().unwrap() + 1;
+    let counts =
+        query_rows(&reader, &format!("SUBSCRIBE (SELECT count(*) FROM rates) AS OF {start} UP TO {end}")).await;
+    assert_eq!(counts, [format!("{start}|1|10")], "after {change}");
+}
+
+/// Starts the standby that the guide requires, which takes over while the source reports no position.
+async fn start_second_standby(fixture: &Fixture) -> tokio::process::Child {
+    let upstream = make_source_synchronous(fixture).await;
+    query_rows(&upstream, "ALTER SYSTEM SET synchronous_standby_names = 'FIRST 1 (tidemark, pg_receivewal)'").await;
+    fixture.upstream.run_control(&["reload"]);
+    let mut command = tokio::process::Command::from(fixture.upstream.build_command("pg_receivewal"));
+    command.args(["--directory=.", "--synchronous", "--no-loop"]).kill_on_drop(true).spawn().unwrap()
+}
+
+async fn wait_until_source_is_synchronous(fixture: &Fixture) {
+    let sql = "SELECT sync_state FROM pg_stat_replication WHERE flush_lsn IS NOT NULL ORDER BY application_name";
+    wait_until_rows(&fixture.upstream.connect().await, sql, &["potential", "sync"]).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_removed_partition_and_a_write_to_another_have_one_timestamp() {
+    let fixture = start_with_history().await;
+    for (removal, version) in
+        [("TRUNCATE rates_1", 2), ("ALTER TABLE rates DETACH PARTITION rates_2", 3), ("DROP TABLE rates_3", 4)]
+    {
+        // Only the first change of a partition has a `Relation` message.
+        let first_change = format!("INSERT INTO rates VALUES ({version}, 1); DELETE FROM rates_{version}");
+        fixture.check_change(&first_change, "TABLE rates").await;
+        check_row_counts(&fixture, &format!("{removal}; INSERT INTO rates SELECT {version}, generate_series(1, 10)"))
+            .await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_write_and_a_later_attached_partition_have_one_timestamp() {
+    let fixture = start_with_history().await;
+    for (removal, version) in [("TRUNCATE rates", 7), ("DELETE FROM rates", 8)] {
+        // The first removal has the `Relation` messages.
+        let first_change = format!("{removal}; INSERT INTO rates SELECT 1, generate_series(1, 10)");
+        fixture.check_change(&first_change, "TABLE rates").await;
+        fixture.check_change("UPDATE rates SET lane = lane", "TABLE rates").await;
+        let change = format!(
+            "{removal}; CREATE TABLE rates_{version} (LIKE rates); INSERT INTO rates_{version} SELECT {version}, generate_series(1, 10);
+            ALTER TABLE rates ATTACH PARTITION rates_{version} FOR VALUES IN ({version})"
+        );
+        check_row_counts(&fixture, &change).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_synchronous_standby_gives_an_attached_partition_and_a_write_one_timestamp() {
+    let fixture = start_with_history().await;
+    let _standby = start_second_standby(&fixture).await;
+    let create_table = |version| {
+        format!(
+            "CREATE TABLE rates_{version} (LIKE rates INCLUDING ALL); INSERT INTO rates_{version} SELECT {version}, generate_series(1, 10)"
+        )
+    };
+    fixture.upstream.query_rows(&create_table(7)).await;
+    let new_parent = "CREATE TABLE last_rates PARTITION OF rates FOR VALUES IN (8) PARTITION BY LIST (version)";
+    for (preparation, parent, version) in [
+        (String::new(), "rates", 7),
+        (create_table(5), "later_rates", 5),
+        (format!("{}; {new_parent}", create_table(8)), "last_rates", 8),
+    ] {
+        wait_until_source_is_synchronous(&fixture).await;
+        let attachment = format!("ALTER TABLE {parent} ATTACH PARTITION rates_{version} FOR VALUES IN ({version})");
+        check_row_counts(&fixture, &format!("DELETE FROM rates; {preparation}; {attachment}")).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_synchronous_standby_gives_an_altered_publication_and_a_write_one_timestamp() {
+    let fixture = start_with_history().await;
+    let _standby = start_second_standby(&fixture).await;
+    let set_actions = |actions| format!("SAVEPOINT s; ALTER PUBLICATION feed SET (publish = '{actions}'); RELEASE s");
+    let (omission, reversal) = (set_actions("insert"), set_actions("insert, update, delete, truncate"));
+    for change in [
+        format!(
+            "BEGIN; INSERT INTO rates SELECT 2, generate_series(1, 10); {omission}; DELETE FROM rates_1; {reversal}; COMMIT"
+        ),
+        "UPDATE rates SET lane = -lane; INSERT INTO rates SELECT 3, generate_series(1, 10);
+        ALTER PUBLICATION feed SET TABLE rates WHERE (lane > 0)"
+            .into(),
+    ] {
+        wait_until_source_is_synchronous(&fixture).await;
+        check_row_counts(&fixture, &change).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn the_only_synchronous_standby_confirms_writes_to_partitions_beside_harmless_locks() {
+    let fixture = Fixture::start(&[RATES, "CREATE PUBLICATION other"]).await;
+    let (upstream, owner) = (make_source_synchronous(&fixture).await, fixture.upstream.connect().await);
+    let commit_write = async |statement| {
+        let sql = format!("BEGIN; {statement}; UPDATE rates SET lane = lane + 10; COMMIT");
+        let result = tokio::time::timeout(crate::common::TIMEOUT, query_rows(&upstream, &sql)).await;
+        result.unwrap_or_else(|_| panic!("the source has not confirmed {sql}"));
+    };
+    for statement in [
+        "ANALYZE rates",
+        "LOCK rates; CREATE TEMPORARY TABLE imports () ON COMMIT DROP",
+        "ALTER PUBLICATION other SET (publish = 'insert')",
+    ] {
+        commit_write(statement).await;
+    }
+    // The writer is older than another transaction that has altered the publication.
+    query_rows(&upstream, "BEGIN; SELECT pg_current_xact_id()").await;
+    query_rows(&owner, "BEGIN; ALTER PUBLICATION feed SET (publish_via_partition_root)").await;
+    commit_write("").await;
+    query_rows(&owner, "ROLLBACK").await;
+    commit_write("").await;
+    fixture.check_change("", "TABLE rates").await;
+    assert_eq!((fixture.count_table_snapshots().await, fixture.count_failures().await), (1.0, 0.0));
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_partitioned_table_advances_under_steady_writes() {
+    let fixture = Fixture::start(&[RATES]).await;
+    let (writer, reader) = (fixture.upstream.connect().await, fixture.cluster.connect(0).await);
+    let write_forever = writer.simple_query(
+        "DO 'BEGIN FOR lane IN 1..2000000000 LOOP
+            INSERT INTO rates VALUES (2, lane); COMMIT; PERFORM pg_sleep(0.001) WHERE lane % 4 = 0;
+        END LOOP; END'",
+    );
+    let check_progress = async {
+        for _ in 0..5 {
+            let row_count = fixture.upstream.query_rows("SELECT count(*) FROM rates").await.remove(0);
+            wait_until_rows(&reader, &format!("SELECT count(*) > {row_count} FROM rates"), &["t"]).await;
+        }
+    };
+    tokio::select! {
+        result = write_forever => panic!("{result:?}"),
+        () = check_progress => {}
+    }
+    assert_eq!(fixture.count_table_snapshots().await, 1.0);
+}
