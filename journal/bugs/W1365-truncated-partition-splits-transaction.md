@@ -11,7 +11,8 @@ stays empty, and the batch is queued without a check.
 That covers any DDL on its partitions, in an earlier transaction or in that one, also after the write.
 
 **Cost.** One check per batch with such a change. A check covers all transactions that were visible at its start, so a backlog needs one, and batches grow with the load. Under steady writes
-the checks run back to back in one upstream session.
+the checks run back to back in one upstream session. With one published table, a debug build and a loaded machine, the median lag of 60 single inserts rose from 11 to 28 ms.
+The source caught up within 50 ms after 100,000 single-row transactions, as before.
 
 **Limit.** A write to an unpartitioned table causes a check only after DDL on that table, so neither DDL that follows it in its transaction nor DDL on a type or another table does. The periodic check notices those, as the guide says.
 
