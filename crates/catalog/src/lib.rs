@@ -42,6 +42,7 @@ mod source_operations;
 mod sources;
 mod stage_limits;
 mod terminations;
+mod unarchived_definitions;
 mod witness_set;
 mod zones;
 

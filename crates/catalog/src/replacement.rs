@@ -18,8 +18,9 @@ use crate::*;
 
 /// A staged definition is removed if its session does not renew it for this long.
 pub const STAGING_LEASE_MS: u64 = 10_000;
-/// A view keeps at most this many former definitions. After a rebuild, only its archive has earlier times.
-const MAX_FORMER_DEFINITION_COUNT: usize = 256;
+/// A view keeps at most this many former definitions. After a rebuild, only its archive has earlier times. See
+/// [`crate::unarchived_definitions`].
+pub(crate) const MAX_FORMER_DEFINITION_COUNT: usize = 256;
 
 /// When the meaning of a relation has changed. All fields are 0 until it does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -293,6 +293,7 @@ impl Leader {
             // The client repeats a transaction that a full command has refused.
             let is_committed = is_upgraded
                 && !self.admission.must_defer(operations)
+                && draft.get_metadata().check_unarchived_definitions(&self.compaction, operations).is_ok()
                 && self.admission.admit_operations(draft.get_metadata(), operations).is_ok()
                 && draft.commit_transaction(&decision.dependencies).is_ok();
             if !is_committed {
@@ -304,11 +305,14 @@ impl Leader {
             if time.timestamp <= request_id.deadline && state.get_request_status(request_id) == RequestStatus::Pending {
                 let operations =
                     if let ChangeRequest::ExecuteDdl(operations) = &request { &operations[..] } else { &[] };
-                if !is_upgraded || self.admission.must_defer(operations) {
+                let archive_check = draft.get_metadata().check_unarchived_definitions(&self.compaction, operations);
+                let awaits_holds = archive_check.is_err() && self.compaction.get_index_since() == 0;
+                if !is_upgraded || awaits_holds || self.admission.must_defer(operations) {
                     self.submit_request(request_id, request, now_ms);
                     continue;
                 }
-                let admission = self.admission.admit_operations(draft.get_metadata(), operations);
+                let admission =
+                    archive_check.and_then(|()| self.admission.admit_operations(draft.get_metadata(), operations));
                 let admission = admission.and_then(|()| {
                     crate::drains::check_successors(&request, draft.get_metadata(), state, &self.monitor)
                 });

@@ -2,12 +2,15 @@
 
 use tidemark_catalog::metadata::MetadataChange;
 use tidemark_catalog::{CatalogOp, HotKeys, Item, MaterializedView, Privilege, RestoreStep, StagedView, StagingOp};
+use tidemark_protocol::history::ArchiveStatus;
+use tidemark_repr::SqlState;
 use tidemark_sql::optimizer::plan_stages;
 use tidemark_timeline::{Hold, HoldKind};
 
 use super::generations::{build_load, start_with_views};
 use super::*;
 use crate::stage_planning::{PlanRequest, list_ddl_requests};
+use crate::state::RequestStatus;
 use crate::upgrade::Upgrade;
 
 impl Harness {
@@ -256,5 +259,54 @@ fn a_lagging_definition_stays_for_a_transaction_at_an_uncomputed_time_until_it_i
             harness.state.metadata.catalog.list_former_definitions(view).next().is_some()
         });
         assert_eq!(has_definition, expected);
+    }
+}
+
+#[test]
+fn a_replacement_is_refused_before_it_discards_a_definition_that_an_archive_needs() {
+    for retained_view in ["docks", "dependent"] {
+        let (mut harness, ingest_workers) = start_with_log();
+        harness.register_node("compute", Role::Compute);
+        harness.execute_ddl("CREATE MATERIALIZED VIEW docks AS SELECT 0 AS id");
+        harness.execute_ddl("CREATE MATERIALIZED VIEW dependent AS SELECT id FROM docks");
+        harness.execute_ddl(&format!("ALTER MATERIALIZED VIEW {retained_view} SET (RETAIN HISTORY FOR '1d')"));
+        harness.run_idle(1_000);
+        let (view, first_timestamp) = (harness.get_view("docks").id, harness.state.last_cut);
+        let replace_view = |harness: &mut Harness, value: u32| {
+            let request_id = harness.create_request_id();
+            let request = harness.bind_ddl(&replace_docks(&format!("SELECT {value} AS id")));
+            harness.leader.submit_request(request_id, request, harness.now_ms);
+            harness.commit_cut();
+            request_id
+        };
+        let get_result = |harness: &Harness, request_id| match harness.state.get_request_status(request_id) {
+            RequestStatus::Handled(_, result) => Some(result.clone().map_err(|error| error.state)),
+            _ => None,
+        };
+        let results = Vec::from_iter((1..=260).map(|value| {
+            let request_id = replace_view(&mut harness, value);
+            get_result(&harness, request_id)
+        }));
+        let (_, definition) = harness.state.metadata.catalog.find_definition_at(view, first_timestamp).unwrap();
+        assert_eq!(definition.revision.definition_number, 0);
+        assert_eq!(results[..250], [Some(Ok(())); 250]);
+        assert_eq!(results[250..], [Some(Err(SqlState::PROGRAM_LIMIT_EXCEEDED)); 10]);
+
+        // A new leader defers the request until it has the holds, which current archives have advanced.
+        harness.leader = create_leader(&harness.state, harness.now_ms);
+        let request_id = replace_view(&mut harness, 261);
+        assert_eq!(get_result(&harness, request_id), None);
+        let archive = harness.state.metadata.catalog.list_archives().next().unwrap();
+        let status = ArchiveStatus { upper: harness.state.last_cut, ..Default::default() };
+        for node in ingest_workers {
+            harness
+                .send_report(node, Report::Archives { statuses: [(archive, status)].into(), is_history_full: false });
+        }
+        harness.run_idle(1_000);
+        assert_eq!(get_result(&harness, request_id), Some(Ok(())));
+        for value in 262..280 {
+            let request_id = replace_view(&mut harness, value);
+            assert_eq!(get_result(&harness, request_id), Some(Ok(())));
+        }
     }
 }

@@ -24,7 +24,7 @@ use super::pending_ddl::{DdlSource, PendingDdl, get_ddl_plan};
 use super::prepare::Prepared;
 use super::query::{add_wait_cause, build_statement_context};
 use super::snapshot::StatementSnapshot;
-use super::staging::Staging;
+use super::staging::{Staging, wait_for_archives};
 use super::transaction::Block;
 use super::write::{CopyData, MAX_RETRY_TIME};
 use crate::protocol::Severity;
@@ -192,6 +192,7 @@ impl Session {
         operations: &mut Vec<CatalogOp>,
         has_rows: bool,
     ) -> SqlResult<Option<Staging>> {
+        self.connection.wait_for(wait_for_archives(&self.frontend.node.control, operations)).await??;
         let staging = Staging::plan_staging(&self.frontend.node.control, operations, has_rows)?;
         if let Some(staging) = &staging {
             self.timeline.discard_oracle_answer();

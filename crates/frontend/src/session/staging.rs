@@ -11,11 +11,14 @@ use tidemark_catalog::{
 };
 use tidemark_client::ControlClient;
 use tidemark_repr::{CollectionId, SqlError, SqlResult, SqlState};
+use tidemark_runtime::timing::MAINTENANCE_INTERVAL;
 
 use crate::security::redaction::redact_view_error;
 
 /// A lease survives the loss of two renewals.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(STAGING_LEASE_MS / 4);
+/// A current archive advances every 5 s.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The staged definitions of one transaction. Dropping it removes them.
 pub(super) struct Staging {
@@ -119,6 +122,18 @@ impl Drop for Staging {
                 control.execute_ddl(vec![CatalogOp::Staging(StagingOp::End { token })]).await
             });
         }
+    }
+}
+
+/// Waits until the archives allow the replacements in `operations`, and fails with the leader's refusal after a timeout.
+pub(super) async fn wait_for_archives(control: &ControlClient, operations: &[CatalogOp]) -> SqlResult<()> {
+    let deadline = tokio::time::Instant::now() + ARCHIVE_TIMEOUT;
+    loop {
+        let result = control.get_metadata().check_unarchived_definitions(&control.get_compaction(), operations);
+        if result.is_ok() || tokio::time::Instant::now() >= deadline {
+            return result;
+        }
+        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
     }
 }
 
