@@ -13,4 +13,7 @@ check and waits up to 15 s, so a burst of replacements only waits for archives t
 
 **Cost.** The 251st replacement during an outage of a retained view fails, and so does other DDL that replaces the view's definition. While one copy of an archive is down, the limit is 250 replacements per `--resume-history`.
 
+A series of unstaged replacements, at 3 to 20 per second, also reaches the limit while the worker runs. On a loaded machine, the archive did not advance during such a series, and caught up about 75 s after its end,
+before and after this fix. Without the fix, 300 of them succeeded and the sampled times stayed readable, but a restart of the worker in that interval would have needed the discarded definitions.
+
 **Test.** `a_replacement_is_refused_before_it_discards_a_definition_that_an_archive_needs` (`crates/coordinator/src/tests/replacements.rs`).
