@@ -509,3 +509,29 @@ async fn a_binary_copy_has_the_columns_of_a_separate_description_of_its_query() 
     assert_eq!(list_errors("id, cost", "binary"), [""; 0]);
     assert_eq!(list_errors("*", "csv, HEADER"), [""; 0]);
 }
+
+#[tokio::test]
+async fn a_current_description_serves_the_rows_from_before_a_wider_type_modifier() {
+    let cluster = TestCluster::start_small();
+    let (mut client, writer) = (connect_raw(&cluster), cluster.connect(0).await);
+    let columns = "id int, note varchar(10), code varchar(3), cost numeric(5, 2)";
+    query_rows(&writer, &format!("CREATE TABLE docks ({columns}) WITH (RETAIN HISTORY FOR '1h')")).await;
+    query_rows(&writer, "INSERT INTO docks VALUES (1, 'a', 'b', 2.25)").await;
+    let timestamp = query_rows(&writer, "SELECT mz_now() FROM docks").await.remove(0);
+    let changes =
+        "ALTER id TYPE bigint, ALTER note TYPE varchar(20), ALTER code TYPE text, ALTER cost TYPE numeric(9, 2)";
+    query_rows(&writer, &format!("ALTER TABLE docks {changes}")).await;
+    let execute = |client: &mut RawClient<_>, sql: &str| {
+        client.list_results(&[encode_parse("", sql), encode_bind("", ""), encode_execute("")])
+    };
+    for (column, expected) in [("note", "a"), ("code", "b"), ("cost", "5"), ("id", "72000")] {
+        let query = format!("SELECT {column} FROM docks AS OF {timestamp}");
+        assert_eq!(execute(&mut client, &query), [expected]);
+        let errors = execute(&mut client, &format!("COPY ({query}) TO STDOUT (FORMAT binary)"));
+        assert_eq!(errors, Vec::from_iter((column == "id").then_some(expected)));
+    }
+    // As in PostgreSQL, a statement fails if a column's current type is narrower than the described one.
+    client.list_results(&[encode_parse("current", "SELECT note FROM docks")]);
+    query_rows(&writer, "DROP TABLE docks; CREATE TABLE docks (note varchar(10))").await;
+    assert_eq!(client.list_results(&[encode_bind("", "current"), encode_execute("")]), ["0A000"]);
+}

@@ -13,6 +13,7 @@ use tidemark_repr::{Row, ScalarType, SqlError, SqlResult, SqlState, Timestamp};
 
 use super::Session;
 use super::prepare::Prepared;
+use super::result_columns::fits_description;
 use super::snapshot::StatementSnapshot;
 use crate::statement::{Action, Compiled, Parsed, are_equivalent_parameter_types, is_transient_error};
 use crate::subscribe::SubscribedQuery;
@@ -79,7 +80,8 @@ impl Session {
                 let is_projection = |plan: &Compiled| plan.get_row_source().is_table_projection;
                 let needs_later_columns = || {
                     is_projection(&compiled)
-                        && self.resolve_plan(prepared, &earlier).is_err()
+                        && (prepared.differs_in_fixed_columns(&compiled)
+                            || self.resolve_plan(prepared, &earlier).is_err())
                         && self.resolve_plan(prepared, current).is_ok_and(|later| is_projection(&later))
                 };
                 if change.is_none()
@@ -204,7 +206,7 @@ impl Session {
                 snapshot.catalog = earlier;
                 self.transaction.catalog_reads.has_earlier_definitions = true;
                 self.resolve_past_plan(prepared, &snapshot.catalog, snapshot.timestamp).and_then(|past| {
-                    if may_change_columns || past.get_row_source().columns == compiled.get_row_source().columns {
+                    if may_change_columns || fits_description(&past, &compiled) {
                         return Ok(past);
                     }
                     Err(build_unreadable_error(snapshot.timestamp, "the statement then had other result columns"))

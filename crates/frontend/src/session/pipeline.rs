@@ -19,6 +19,7 @@ use super::leading_reads::has_lagging_input;
 use super::portal::{Portal, PortalState, RowSource};
 use super::prepare::Prepared;
 use super::query::{QueryRequest, ReadScope};
+use super::result_columns::fits_description;
 use super::snapshot::StatementSnapshot;
 use crate::connection::is_statement_timeout;
 use crate::protocol::{CommandTag, Formats, RowEncoding};
@@ -262,7 +263,9 @@ impl Session {
         rows: Vec<Row>,
         streamed: Option<Box<RowSource>>,
     ) -> SqlResult<()> {
-        if let (Some(described), Some(actual)) = (&read.prepared.compiled.columns, &read.get_plan().columns) {
+        if let (Some(described), Some(actual)) = (&read.prepared.compiled.columns, &read.get_plan().columns)
+            && (read.has_own_description || !fits_description(read.get_plan(), &read.prepared.compiled))
+        {
             self.replace_description(described, actual, &read.formats)?;
         }
         if let Some(mut source) = streamed {

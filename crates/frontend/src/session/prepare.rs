@@ -10,6 +10,7 @@ use tidemark_sql::BindContext;
 use tidemark_sql::plan::SessionCommand;
 
 use super::Session;
+use super::result_columns::fits_description;
 use crate::build_limit_error;
 use crate::server::Frontend;
 use crate::statement::{Action, Compiled, Parsed};
@@ -75,9 +76,15 @@ impl Prepared {
         }
     }
 
-    /// Returns the columns of the rows of the latest plan.
+    /// Returns the columns with which the rows of the latest plan are sent.
     pub fn get_latest_columns(&self) -> Option<Arc<[Column]>> {
-        self.replacement.lock().as_ref().unwrap_or(&self.compiled).get_row_source().columns.clone()
+        let replacement = self.get_replacement().filter(|_| self.has_variable_columns);
+        replacement.as_ref().unwrap_or(&self.compiled).get_row_source().columns.clone()
+    }
+
+    /// Returns whether the columns are fixed, and `compiled` has other names or types.
+    pub(super) fn differs_in_fixed_columns(&self, compiled: &Compiled) -> bool {
+        !self.has_variable_columns && !list_column_types(compiled).eq(list_column_types(&self.compiled))
     }
 
     /// Returns the latest plan, if it is not the first.
@@ -355,7 +362,8 @@ impl Session {
         let compiled = self
             .connection
             .run_interruptibly(|| self.compile_or_record_failure(parsed, catalog, context, &hints))??;
-        if !prepared.has_variable_columns && !list_column_types(&compiled).eq(list_column_types(original)) {
+        let is_past_catalog = !std::ptr::eq(catalog.get_current(), &**catalog);
+        if prepared.differs_in_fixed_columns(&compiled) && !(is_past_catalog && fits_description(&compiled, original)) {
             return Err(build_changed_plan_error("result type"));
         }
         if prepared.literals.is_some() && compiled.parameter_types != original.parameter_types {

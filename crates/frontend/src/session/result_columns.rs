@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tidemark_repr::{Column, SqlResult};
+use tidemark_sql::is_widening;
 use tidemark_sql::plan::CopyFormat;
 
 use super::Session;
@@ -17,7 +18,19 @@ use super::execute::Position;
 use super::portal::Portal;
 use super::prepare::{Prepared, build_changed_plan_error};
 use crate::protocol::{Formats, Output};
-use crate::statement::Action;
+use crate::statement::{Action, Compiled};
+
+/// Returns whether the rows of `past`, a plan for an earlier catalog, are valid under the description of `described`. A type
+/// may have been widened since, if that keeps its text and binary formats, as a longer `varchar` does.
+pub(super) fn fits_description(past: &Compiled, described: &Compiled) -> bool {
+    let [past, described] = [past, described].map(|plan| plan.get_row_source().columns.as_deref().unwrap_or_default());
+    let fits_column = |(past, described): (&Column, &Column)| {
+        let (narrow, wide) = (past.scalar_type, described.scalar_type);
+        let has_same_formats = narrow.without_modifier() == wide.without_modifier() || narrow.is_string();
+        past.name == described.name && is_widening(narrow, wide) && has_same_formats
+    };
+    past.len() == described.len() && past.iter().zip(described).all(fits_column)
+}
 
 impl Prepared {
     fn has_as_of(&self) -> bool {
