@@ -10,6 +10,6 @@
 (`parser/repeated_operands.rs`). That includes `SYMMETRIC`, `NOT`, rows, and checks and defaults. The items of an `IN` list that have a common type stay in one list, because each would have another type alone.
 No other form converts one occurrence to two types: the operand of `CASE` becomes `text` first, and `NULLIF` is one call.
 
-**Cost.** Such a text is bound once more for each copy of the literal. One whose separate comparisons exceed the [limits of a statement](../../docs/reference/limits.md) is printed as before.
+**Cost.** Such a text is bound again ([C1326](C1326-dump-of-split-list-is-quadratic.md)). One whose separate comparisons exceed the [limits of a statement](../../docs/reference/limits.md) is printed as before.
 
 **Tests.** `a_dump_splits_the_comparisons_that_read_one_literal_with_two_types`, and the views `by_between` and `by_items` of `a_dump_keeps_the_instants_of_literals_in_another_time_zone`.

@@ -20,6 +20,9 @@ use crate::ast::TextOffset;
 use crate::definition::{has_local_time, list_distant_zones};
 use crate::parser::{CommonItems, list_string_literals, parse_expression, parse_query, split_comparisons};
 
+/// The byte range of a string literal, and its new value.
+type Replacement = (Range<usize>, String);
+
 /// What one binding of a text does with its string literals.
 #[derive(Default)]
 pub(super) struct LiteralUses {
@@ -46,11 +49,11 @@ impl LiteralConversion {
         western != eastern
     }
 
-    /// Returns the quoted literal with the offset that it has in `zone`.
+    /// Returns the string with the offset that it has in `zone`.
     fn format_with_offset(&self, zone: TimeZone) -> Option<String> {
         let (arena, is_array) = (Arena::new(), self.target.get_element_type().is_some());
         let scalar_type = if is_array { ScalarType::TimestampTz.to_array().ok()? } else { ScalarType::TimestampTz };
-        Some(format!("'{}'", to_text(parse_text(&self.text, scalar_type, zone, &arena).ok()?, scalar_type, zone)))
+        Some(to_text(parse_text(&self.text, scalar_type, zone, &arena).ok()?, scalar_type, zone))
     }
 }
 
@@ -150,40 +153,90 @@ fn insert_offsets(
     zone: TimeZone,
     bind_text: &impl Fn(&str) -> SqlResult<LiteralUses>,
 ) -> (String, Vec<usize>) {
-    // Returns whether the occurrence at `range` depends on the zone, or `None` if it may and `literal` cannot replace it.
-    let check_replacement = |range: &Range<usize>, literal: &str| {
+    // Returns whether the occurrences of `group` depend on the zone, or `None` if they may and cannot be replaced.
+    let check_replacements = |group: &[Replacement]| {
         charge_rows(sql.len());
-        let candidate = bind_text(&replace_ranges(sql, [(range, literal)].into_iter())).ok()?.conversions;
+        let candidate = bind_text(&replace_ranges(sql, group)).ok()?.conversions;
         let changes = Vec::from_iter(conversions.iter().zip(&candidate).filter(|(old, new)| old != new));
         let is_local_time = changes.iter().any(|(old, _)| old.depends_on_zone());
         let has_same_values = changes.iter().all(|(old, new)| old.compute_value(zone) == new.compute_value(zone));
         (candidate.len() == conversions.len() && (has_same_values || !is_local_time)).then_some(is_local_time)
     };
-    let mut occurrences = BTreeMap::<_, Vec<_>>::new();
-    list_local_times(sql).into_iter().for_each(|(range, text)| occurrences.entry(text).or_default().push(range));
     let (mut replacements, mut conflict_offsets) = (BTreeMap::new(), Vec::new());
-    for (text, ranges) in occurrences {
-        let local_times = conversions.iter().filter(|other| other.text == text && other.depends_on_zone());
-        // A string can be both a `timestamptz` and an array of them.
-        for literal in BTreeSet::from_iter(local_times.filter_map(|other| other.format_with_offset(zone))) {
-            for range in &ranges {
-                match check_replacement(range, &literal) {
-                    Some(true) => drop(replacements.insert(range.start, (range.clone(), literal.clone()))),
-                    Some(false) => {}
-                    None => conflict_offsets.push(range.start),
-                }
-            }
+    for group in group_replacements(sql, conversions, zone, bind_text) {
+        match check_replacements(&group) {
+            Some(true) => replacements.extend(group.into_iter().map(|replacement| (replacement.0.start, replacement))),
+            Some(false) => {}
+            None => conflict_offsets.extend(group.iter().map(|(range, _)| range.start)),
         }
     }
     conflict_offsets.retain(|offset| !replacements.contains_key(offset));
-    (replace_ranges(sql, replacements.values().map(|(range, literal)| (range, literal.as_str()))), conflict_offsets)
+    (replace_ranges(sql, replacements.values()), conflict_offsets)
+}
+
+/// Lists the possible replacements of the local times of `sql`. Those of one group have the same effect on conversions to the
+/// same types, so one binding checks them all.
+fn group_replacements(
+    sql: &str,
+    conversions: &[LiteralConversion],
+    zone: TimeZone,
+    bind_text: &impl Fn(&str) -> SqlResult<LiteralUses>,
+) -> Vec<Vec<Replacement>> {
+    // A string can be both a `timestamptz` and an array of them.
+    let mut literals = BTreeMap::<_, BTreeSet<_>>::new();
+    for conversion in conversions.iter().filter(|conversion| conversion.depends_on_zone()) {
+        literals.entry(conversion.text.as_str()).or_default().extend(conversion.format_with_offset(zone));
+    }
+    let mut occurrences = list_local_times(sql);
+    occurrences.retain(|(_, text)| literals.contains_key(text.as_str()));
+    let targets =
+        (occurrences.len() > 1).then(|| find_target_types(sql, &occurrences, conversions, bind_text)).flatten();
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for (index, (range, text)) in occurrences.iter().enumerate() {
+        for (literal_index, literal) in literals[text.as_str()].iter().enumerate() {
+            let compute_effect = |&target: &ScalarType| {
+                let [old, new] = [text, literal].map(|text| LiteralConversion { text: text.clone(), target });
+                (target, old == new, old.depends_on_zone(), old.compute_value(zone) == new.compute_value(zone))
+            };
+            // If the types are unknown, each occurrence has its own group.
+            let effects = targets.as_ref().map(|targets| Vec::from_iter(targets[index].iter().map(compute_effect)));
+            groups.entry((literal_index, effects.ok_or(index))).or_default().push((range.clone(), literal.clone()));
+        }
+    }
+    groups.into_values().collect()
+}
+
+/// Returns the types to which each of `occurrences` is converted. It binds `sql` once, with the index of each occurrence
+/// appended to it as a binary number of spaces and tabs. Returns `None` if that does not give the types of `conversions`.
+fn find_target_types(
+    sql: &str,
+    occurrences: &[(Range<usize>, String)],
+    conversions: &[LiteralConversion],
+    bind_text: &impl Fn(&str) -> SqlResult<LiteralUses>,
+) -> Option<Vec<BTreeSet<ScalarType>>> {
+    let tag_occurrence = |(index, (range, text)): (usize, &(Range<usize>, String))| {
+        let tag = (0..=occurrences.len().ilog2()).map(|bit| if index >> bit & 1 == 0 { ' ' } else { '\t' });
+        (range.clone(), text.chars().chain(tag).collect())
+    };
+    let tagged: Vec<Replacement> = occurrences.iter().enumerate().map(tag_occurrence).collect();
+    charge_rows(sql.len());
+    let tagged_conversions = bind_text(&replace_ranges(sql, &tagged)).ok()?.conversions;
+    if !tagged_conversions.iter().map(|new| new.target).eq(conversions.iter().map(|old| old.target)) {
+        return None;
+    }
+    let indexes = BTreeMap::from_iter(tagged.iter().enumerate().map(|(index, (_, text))| (text, index)));
+    let mut targets = vec![BTreeSet::new(); occurrences.len()];
+    for (_, new) in conversions.iter().zip(&tagged_conversions).filter(|(old, new)| old != new) {
+        targets[*indexes.get(&new.text)?].insert(new.target);
+    }
+    Some(targets)
 }
 
 /// `replacements` are in the order of `sql`.
-fn replace_ranges<'a>(sql: &str, replacements: impl Iterator<Item = (&'a Range<usize>, &'a str)>) -> String {
+fn replace_ranges<'a>(sql: &str, replacements: impl IntoIterator<Item = &'a Replacement>) -> String {
     let (mut rewritten, mut start) = (String::new(), 0);
-    for (range, literal) in replacements {
-        rewritten.extend([&sql[start..range.start], literal]);
+    for (range, text) in replacements {
+        rewritten.extend([&sql[start..range.start], "'", &text.replace('\'', "''"), "'"]);
         start = range.end;
     }
     rewritten + &sql[start..]

@@ -170,6 +170,24 @@ fn a_dump_splits_the_comparisons_that_read_one_literal_with_two_types() {
     }
 }
 
+#[test]
+fn the_work_of_a_dump_is_linear_in_the_count_of_literals() {
+    let measure_dump = |item_count: usize| {
+        let items = Vec::from_iter((0..item_count).map(|index| format!("sent_at + interval '{index} h'")));
+        let comparisons = Vec::from_iter(items.iter().map(|item| format!("$Z = ({item})")));
+        let list_years =
+            |suffix| Vec::from_iter((0..item_count).map(|index| format!("'{}-01-01{suffix}'", 2100 + index)));
+        let build_query = |condition: String, suffix| {
+            format!("SELECT {condition} FROM public.shipments WHERE sent_at IN ({})", list_years(suffix).join(", "))
+        };
+        let query = build_query(format!("$L IN (id::text, {})", items.join(", ")), "");
+        let expected = build_query(format!("($L = (id::text) OR {})", comparisons.join(" OR ")), "$O");
+        tidemark_repr::work::measure_work(|| assert_dumped_query(&query, &expected)).1
+    };
+    let (short_work, long_work) = (measure_dump(25), measure_dump(100));
+    assert!(long_work < 6 * short_work, "the work is {short_work} for 25 items and {long_work} for 100");
+}
+
 /// Creates a view of `query` at UTC+9, and asserts that its dump contains `expected` and binds. `$Z` is a literal that gets its
 /// offset, `$L` is the same literal without one, and `$O` is the offset.
 fn assert_dumped_query(query: &str, expected: &str) {
