@@ -29,6 +29,7 @@ pub(super) enum Source<'a> {
 }
 
 /// An expression that later clauses can refer to by repeating its syntax or its value.
+#[derive(Clone)]
 struct Computed<'a> {
     source: Source<'a>,
     value: Typed,
@@ -356,12 +357,22 @@ impl Binder<'_> {
                 _ => find_target(targets, expression, "GROUP BY")?,
             };
             let source = target.map_or(Source::Syntax(expression), |index| targets[index].source.clone());
+            let first_target = targets.iter().position(|target| target.source == source);
+            let has_sets = group_by.sets.len() > 1;
+            // Each binding of a subquery has new columns, so only its syntax shows that it repeats a key.
+            if let Source::Syntax(syntax) = source
+                && has_sets
+                && (target.is_none() || target == first_target)
+                && self.get_frame().subquery_keys.iter().any(|key| key.syntax == *syntax)
+                && let Some(first) = keys.iter().find(|key| key.source == source && key.only_target.is_none())
+            {
+                keys.push(Computed { is_target_reference: target.is_some(), ..first.clone() });
+                continue;
+            }
             let (step_count, earlier_count) = (self.get_frame().steps.len(), self.stable_call_count);
             let (macro_step_count, first_reference) = (self.macro_step_count, self.references.len());
             let value = self.bind_in_clause(Clause::new("GROUP BY"), |binder| binder.bind_source(&source))?;
             let value = self.resolve_unknown(value)?;
-            let first_target = targets.iter().position(|target| target.source == source);
-            let has_sets = group_by.sets.len() > 1;
             let folding = match has_sets {
                 true => KeyFolding::classify_key(&value.expression, self.stable_call_count > earlier_count),
                 false => KeyFolding::Variable,

@@ -114,6 +114,11 @@ async fn a_constant_rollup_key_keeps_its_value_inside_an_expression() {
 }
 
 #[tokio::test]
+async fn a_subquery_in_several_grouping_sets_is_one_key() {
+    compare_script("repeated_subquery_keys.sql").await;
+}
+
+#[tokio::test]
 async fn a_constant_rollup_key_is_refused_where_its_folding_is_unknown() {
     let cluster = TestCluster::start_small();
     let client = cluster.connect(0).await;
