@@ -439,6 +439,9 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1301: a split view loses its default history 2 s after a replacement](bugs/C1301-replaced-split-view-loses-default-history.md)
 - [C1302: small replays that stall keep the slots from their inputs](bugs/C1302-stalled-replays-fill-the-slots.md)
 - [C1321: a correlated subquery that is a key of every grouping set gives 42803 inside an expression](bugs/C1321-subquery-key-beside-rollup.md)
+- [C1324: ADBC and asyncpg cannot read the history of a `varchar` that was widened](bugs/C1324-widened-varchar-refuses-history.md)
+- [C1326: the dump of a view with a long split `IN` list takes minutes](bugs/C1326-dump-of-split-list-is-quadratic.md)
+- [C1327: nine patterns like `^\w{1,40}$` of one statement are compiled again for each row](bugs/C1327-patterns-with-prefilters-evict-each-other.md)
 - [C1340: the switch to a larger definition takes a compute worker past its cap](bugs/C1340-replacement-switch-exceeds-the-cap.md)
 - [C1341: a worker with many long logs exceeds its cap at every start](bugs/C1341-opening-many-logs-exceeds-the-cap.md)
 - [C1342: an election during a replay that does not fit exceeds the cap of a small worker](bugs/C1342-election-during-a-replay-exceeds-the-cap.md)
@@ -754,6 +757,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1320: a dump omits an offset in a repeated expression if another has the same string as `text`](bugs/W1320-dump-omits-offsets-in-repeated-expressions.md)
 - [W1322: asyncpg without a statement cache gets one column's values under another name from `AS OF`](bugs/W1322-undescribed-as-of-has-other-columns.md)
 - [W1323: ADBC gets one column's values under another name from `AS OF`](bugs/W1323-binary-copy-as-of-has-other-columns.md)
+- [W1325: a subquery that is written in two grouping sets is NULL in the rows of the second](bugs/W1325-repeated-subquery-key-is-null.md)
+- [W1328: two spellings of one subquery are two keys of grouping sets](bugs/W1328-respelled-subquery-key-is-null.md)
 - [W1364: a source that is the synchronous standby commits half of a transaction with `ATTACH PARTITION`](bugs/W1364-synchronous-standby-splits-attach.md)
 - [W1365: a source commits half of a transaction that truncates one partition and writes another](bugs/W1365-truncated-partition-splits-transaction.md)
 - [W1400: After a quick upgrade, a dependent has a snapshot of the old build and the changes of the new one](bugs/W1400-dependent-mixes-two-builds.md)
