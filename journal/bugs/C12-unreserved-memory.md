@@ -51,10 +51,12 @@ Committed changes and restores are not checked, so a stored catalog always opens
 Under `tidemark up`, coordinators have the smallest share, but no cap of their own. A node therefore registers at least the mean of the shares, unless its limit is set explicitly.
 
 **Cost.** A field in the registration (protocol 5) and in the stored node (format 4). The frontend measures the catalog for each such DDL.
+Some DDL that would fit is refused, such as `ALTER TYPE` below ten materialized views of 500 KB on coordinators of 256 MiB, which had peaked at 243 MiB.
 
 **Tests.** `large_definitions_that_do_not_fit_a_node_are_refused` (`resource_limits/large_values.rs`) and `large_ddl_must_fit_the_memory_limit_of_every_node` (tidemark-coordinator).
 
 **What remains.** Smaller DDL is not checked, because an estimate must not block ordinary schema changes in a deployment that works. Hundreds of such definitions can still exceed a cap of 160 MiB.
+The estimate is also too low for expression trees: checked transactions of 200 views with ten sums each took such a coordinator to 161 MiB at 2,200 views.
 So can a restore into smaller nodes, or a node that starts with a lower limit.
 
 **Expected failure.** `tests/known_issues/large_catalog_exceeds_memory_limit.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** Once a staged partition has both snapshots, it requires that memory, up to 3 steps above the limit. Otherwise the statement gives 53200, and the old view keeps serving. The difference is also freed before its batch is copied.
 
-**Cost.** A replacement that would have peaked between 3 and 4 steps above the limit is refused.
+**Cost.** Some replacements that would have stayed within the cap are refused. One of 51 MB by the same size under 330 MiB had peaked at 372 and 395 MiB; one of 45 MB passes.
 
 **Not covered.** The check is made once, and reserves nothing. A replacement that is not staged is not checked.
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tidemark_catalog::metadata::Metadata;
-use tidemark_catalog::{Catalog, CatalogDependencies, CatalogOp};
+use tidemark_catalog::{Catalog, CatalogDependencies, CatalogMemory, CatalogOp};
 use tidemark_protocol::control::{CommitDecision, CommitOutcome};
 use tidemark_protocol::write::{
     CommitError, CommitRequest, MAX_SUBMISSION_BYTES, Submission, SubmissionKind, WriteResponse,
@@ -238,7 +238,10 @@ impl WriteClient {
                 }
                 Err(AttemptError::Refused(timestamp)) => {
                     timeout_at(expiry, control.wait_until_published(timestamp)).await.ok();
-                    self.wait_and_check_dependencies(dependencies).await?;
+                    let metadata = self.wait_and_check_dependencies(dependencies).await?;
+                    // The leader names no reason, and concurrent DDL can have used up the memory for the catalog.
+                    let admission = CatalogMemory::default().admit_operations(&metadata, &dependencies.operations);
+                    admission.map_err(CommitError::Refused)?;
                     sleep(RETRY_INTERVAL).await;
                 }
                 Err(AttemptError::CatalogChanged) => (needs_coordinator, lifetime_ms) = (true, CROSS_LOG_LIFETIME_MS),

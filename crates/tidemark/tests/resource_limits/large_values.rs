@@ -156,3 +156,20 @@ async fn large_definitions_that_do_not_fit_a_node_are_refused() {
         assert_peak_within_cap(&cluster, &name, LIMIT_MIB);
     }
 }
+
+#[tokio::test]
+async fn concurrent_transactions_whose_definitions_do_not_fit_together_name_the_limit() {
+    let cluster = start_limited_cluster(&["coordinator"], &["--ingest-workers=1"]);
+    query_rows(&cluster.connect(0).await, "CREATE TABLE jobs (size int)").await;
+    let mut clients = Vec::new();
+    for index in 0..6 {
+        let client = cluster.connect(0).await;
+        let definition = format!("CREATE VIEW label_{index} AS SELECT '{}'", "x".repeat(900_000));
+        query_rows(&client, &format!("BEGIN; INSERT INTO jobs VALUES (1); {definition}")).await;
+        clients.push(client);
+    }
+    let outcomes = join_all(clients.iter().map(|client| try_statement(client, "COMMIT"))).await;
+    let commit_count = outcomes.iter().filter(|is_committed| **is_committed).count();
+    assert!((1..clients.len()).contains(&commit_count), "{outcomes:?}");
+    assert_eq!(query_integer(&clients[0], "SELECT count(*) FROM jobs").await, commit_count as i64);
+}
