@@ -16,6 +16,6 @@ they wait for its replay, or start later. The holds of a dependent extend to all
 **Rejected.** Sending the difference between the builds needs one end for all copies of the archive (see W791).
 
 **Cost.** `StreamRequest::Open` has another field. A dependent may be built once more after an upgrade. If the input's replay of a time before the upgrade exceeds a limit, the dependent
-no longer gets that time from the input's archive.
+no longer gets that time from the input's archive. The same applied to an input of a former definition that is dropped, which lost history. D1403 corrects both.
 
 **Test.** `a_stream_reads_the_archive_of_an_earlier_build_only_if_it_accepts_earlier_results` (dataplane, protocols).

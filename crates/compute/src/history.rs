@@ -80,7 +80,9 @@ pub(crate) async fn restore_history(view: &View, partition: &Weak<HostedPartitio
         }
     }
     tracing::info!(view = %view.item.name, as_of, "restored the history of the view");
-    set_restoring(false);
+    if let Some(partition) = partition.upgrade() {
+        partition.finish_history_replay(restoration.plan.get_pending_end());
+    }
 }
 
 /// Replays the held times of `partition` whenever one of its files is damaged. Runs until it is dropped.

@@ -21,6 +21,7 @@ mod archiver;
 mod change_spill;
 mod chunks;
 mod completeness;
+mod continuity;
 mod copier;
 mod directory;
 mod error_intervals;
@@ -41,6 +42,7 @@ use tidemark_runtime::pool::{self, Priority};
 
 pub use change_spill::ChangeSpill;
 pub(crate) use chunks::{CHUNK_BYTES, ChangePrefix, LargeTimestamp};
+pub(crate) use continuity::ArchiveContinuity;
 pub use copier::{ArchiveCopier, compute_batch_checksum, compute_checksum, has_uploaded_files, upload_file};
 pub use directory::HistoryDirectory;
 pub(crate) use directory::{FileRetention, count_batch_bytes};

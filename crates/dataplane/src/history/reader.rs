@@ -7,7 +7,7 @@ use tidemark_protocol::replica::Refusal;
 use tidemark_repr::memory::{MemoryAccount, MemoryClass, MemoryKind, MemoryPool};
 use tidemark_repr::{Diff, PartitionId, Stage, Timestamp, UpdateBatch, work};
 use tidemark_runtime::pool::{self, Priority};
-use tidemark_store::{Partition, RowClass, Scan, Selection};
+use tidemark_store::{Changes, Partition, RowClass, Scan, Selection};
 use tokio::sync::Semaphore;
 
 use super::chunks::{ChangePrefix, ChangeReader};
@@ -102,7 +102,7 @@ fn build_refusal(files: &FileSet, timestamp: Timestamp, miss: &MemoryMiss) -> Re
 
 impl HostState {
     /// Starts reading the rows of `selection` and `row_class` of `replica` at `timestamp`, wherever its history is.
-    /// Without `accepts_earlier_results`, the rows are always those that this build computes.
+    /// Without `accepts_earlier_results`, the rows always lead to those that this build computes.
     pub async fn open_scan(
         &self,
         replica: &Replica,
@@ -128,34 +128,43 @@ impl HostState {
         row_class: RowClass,
         accepts_earlier_results: bool,
     ) -> Result<Scan, Refusal> {
-        let open_archived = |since| self.open_archived_scan(replica.id, timestamp, &selection, row_class, since);
+        let open_archived = |since, _| self.open_archived_scan(replica.id, timestamp, &selection, row_class, since);
         let local_result = self.open_local_scan(replica.id, Some(replica), timestamp, &selection, row_class).await;
-        self.fall_back_to_archive(replica, timestamp, accepts_earlier_results, local_result, open_archived).await
+        self.fall_back_to_archive(replica, timestamp, accepts_earlier_results, true, local_result, open_archived).await
     }
 
-    /// Returns `local_result`, or calls `read_archive` with the local since if `replica` will never have `timestamp`.
+    /// Returns `local_result`, or calls `read_archive` if `replica` will never have `timestamp`. Its arguments are the local
+    /// since and the last time whose changes it may return.
     async fn fall_back_to_archive<T, Read: Future<Output = Result<T, Refusal>>>(
         &self,
         replica: &Replica,
         timestamp: Timestamp,
         accepts_earlier_results: bool,
+        reads_snapshot: bool,
         local_result: Result<T, Refusal>,
-        read_archive: impl FnOnce(Timestamp) -> Read,
+        read_archive: impl FnOnce(Timestamp, Timestamp) -> Read,
     ) -> Result<T, Refusal> {
         let get_since =
             || replica.store.get_since().min(self.cluster.compaction.borrow().get_partition_since(replica.id));
         match local_result {
-            // The holds of a dependent extend to this view's inputs, so the replica replays the times that it needs.
+            // The holds of a dependent extend to this view's inputs, so the replica attempts to replay the times that it needs.
             Err(refusal)
                 if !accepts_earlier_results
                     && self.cluster.may_have_earlier_results(replica.id.collection, timestamp) =>
             {
-                Err(refusal)
+                match refusal {
+                    Refusal::Compacted { since } if self.has_replay_failed(replica, timestamp) => {
+                        let last = Box::pin(self.check_archive_continuity(replica, timestamp, since, reads_snapshot));
+                        let last = last.await?;
+                        Box::pin(read_archive(since, last)).await
+                    }
+                    refusal => Err(refusal),
+                }
             }
-            Err(Refusal::Compacted { since }) => Box::pin(read_archive(since)).await,
+            Err(Refusal::Compacted { since }) => Box::pin(read_archive(since, Timestamp::MAX)).await,
             // A replay can take any time, so the times before it must not wait for it.
             Err(Refusal::Unavailable) if timestamp < get_since() => {
-                Box::pin(read_archive(Timestamp::MAX)).await.map_err(|_| Refusal::Unavailable)
+                Box::pin(read_archive(Timestamp::MAX, Timestamp::MAX)).await.map_err(|_| Refusal::Unavailable)
             }
             result => result,
         }
@@ -195,15 +204,30 @@ impl HostState {
             Ok(reader) => reader.read_prefix(after).await.map_err(|_| Refusal::Unavailable),
             Err(refusal) => Err(refusal),
         };
-        let fetch_changes =
-            |source| async move { self.history_client.fetch_changes(source, after).await.map(ChangePrefix::Whole) };
-        let read_archive = |since| self.ask_archivers(replica.id, since, fetch_changes);
-        self.fall_back_to_archive(replica, after, accepts_earlier_results, local_result, read_archive).await
+        let read_archive = |since, last| async move {
+            self.fetch_archived_changes(replica.id, after, last, since).await.map(ChangePrefix::Whole)
+        };
+        self.fall_back_to_archive(replica, after, accepts_earlier_results, false, local_result, read_archive).await
+    }
+
+    /// Returns archived changes of at least one time after `after`, and of none after `last`. This worker can read from `since`.
+    pub(super) async fn fetch_archived_changes(
+        &self,
+        partition: PartitionId,
+        after: Timestamp,
+        last: Timestamp,
+        since: Timestamp,
+    ) -> Result<Changes, Refusal> {
+        let fetch_changes = |source| self.history_client.fetch_changes(source, after);
+        let mut changes = self.ask_archivers(partition, since, fetch_changes).await?;
+        changes.upper = changes.upper.min(last.saturating_add(1));
+        changes.batches.retain(|batch| batch.timestamp <= last);
+        if last > after { Ok(changes) } else { Err(Refusal::Unavailable) }
     }
 
     /// Returns the first success of `fetch` on the other copies of the archive of `partition`. This worker can read
     /// from `since`.
-    async fn ask_archivers<T, Fetch: Future<Output = Result<T, Refusal>>>(
+    pub(super) async fn ask_archivers<T, Fetch: Future<Output = Result<T, Refusal>>>(
         &self,
         partition: PartitionId,
         mut since: Timestamp,

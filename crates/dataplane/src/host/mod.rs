@@ -394,6 +394,12 @@ impl HostedPartition {
     pub fn set_restoring_history(&self, is_restoring: bool) {
         self.replica.is_restoring_history.store(is_restoring, Ordering::SeqCst);
     }
+
+    /// Records that the replay has ended, and that each time from `since` which it has not restored cannot be computed.
+    pub fn finish_history_replay(&self, since: Timestamp) {
+        *self.replica.archive_continuity.replayed_since.lock() = Some(since);
+        self.set_restoring_history(false);
+    }
 }
 
 impl Drop for HostedPartition {

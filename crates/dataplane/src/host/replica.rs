@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use super::shared_upper::SharedUpper;
 use super::skip_requests::SkipRequests;
 use super::snapshot_requests::SnapshotRequests;
+use crate::history::ArchiveContinuity;
 use crate::history::HistoryDirectory;
 use crate::stream::{CatchUpQueue, Fanout, StreamCursor};
 
@@ -74,6 +75,7 @@ pub(crate) struct Replica {
     /// The upper of `store` at the registration.
     pub initial_upper: Timestamp,
     pub is_restoring_history: AtomicBool,
+    pub archive_continuity: ArchiveContinuity,
     /// The times that were refused because the history is being restored.
     pub(super) requested_times: Mutex<BTreeSet<Timestamp>>,
     pub skip_requests: Arc<SkipRequests>,
@@ -108,6 +110,7 @@ impl Replica {
             store,
             registered_at: Instant::now(),
             is_restoring_history: AtomicBool::new(false),
+            archive_continuity: ArchiveContinuity::default(),
             requested_times: Mutex::default(),
             skip_requests: Arc::default(),
             snapshot_requests: Arc::default(),

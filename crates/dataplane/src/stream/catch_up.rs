@@ -232,8 +232,7 @@ async fn send_history(task: &StreamTask, mut cursor: StreamCursor) -> Result<(),
     }
     let (stream, frontier, chunk_bytes) = (&task.stream, cursor.get_frontier(), task.host.config.stream_chunk_bytes);
     let read_prefix = async || {
-        let mut prefix =
-            task.host.read_changes(&task.replica, frontier - 1, chunk_bytes, stream.accepts_earlier_results).await?;
+        let mut prefix = task.read_changes(frontier - 1, chunk_bytes).await?;
         let large_bytes = match &mut prefix {
             ChangePrefix::Whole(changes) => {
                 truncate_at_large_timestamp(changes, frontier, WINDOW_CHUNK_COUNT * chunk_bytes)

@@ -24,7 +24,9 @@ use super::catch_up::{get_copy_budget_bytes, send_changes};
 use super::cursor::{OpenStream, Progress, StreamCursor};
 use super::snapshot::{SnapshotContents, SnapshotQueue};
 use super::transformation::check_message_size;
+use crate::history::ChangePrefix;
 use crate::host::{HostState, Replica, StreamHold};
+use crate::peek::wait_with_reports;
 
 /// How long a stream that the fan-out has evicted is served by its task.
 const EVICTION_DURATION: Duration = Duration::from_secs(10);
@@ -117,7 +119,7 @@ async fn serve_stream(
     // Fails at once if the changes after the start are gone, unless a view may need only the snapshot for a transaction.
     if !matches!(start, StreamStart::Snapshot { as_of } if task.host.cluster.compaction.borrow().has_transaction_at(as_of))
     {
-        task.host.read_changes(&task.replica, start.get_since(), 0, stream.accepts_earlier_results).await?;
+        task.read_changes(start.get_since(), 0).await?;
     }
     task = match start {
         StreamStart::Snapshot { as_of } => {
@@ -164,6 +166,12 @@ pub(super) struct StreamTask {
 }
 
 impl StreamTask {
+    /// Like [`HostState::read_changes`]. That can compare a whole archive with the replica, and a client leaves a silent worker.
+    pub async fn read_changes(&self, after: Timestamp, limit_bytes: usize) -> Result<ChangePrefix, Refusal> {
+        let read = self.host.read_changes(&self.replica, after, limit_bytes, self.stream.accepts_earlier_results);
+        wait_with_reports(Box::pin(read), || send_heartbeat(&self.stream.sender)).await
+    }
+
     pub async fn wait_for_credit(&self) {
         while self.stream.credit_bytes.load(Ordering::Acquire) <= 0 {
             self.stream.has_credit.notified().await;

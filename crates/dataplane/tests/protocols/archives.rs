@@ -178,6 +178,53 @@ async fn a_stream_reads_the_archive_of_an_earlier_build_only_if_it_accepts_earli
 }
 
 #[tokio::test]
+async fn a_stream_reads_times_that_the_replica_cannot_replay_from_an_archive_that_leads_to_its_rows() {
+    // The replica starts with the row (0, 200) at 200. It has replayed the times from `replayed_since` without success.
+    for (archived_value, replayed_since, is_served) in [(200, 120, true), (201, 120, false), (200, 121, false)] {
+        let mut deployment = Deployment::start().await;
+        deployment.client_view.upgraded_at = 300;
+        let (worker, _archiver) = (deployment.start_worker(1).await, deployment.start_worker(2).await);
+        let view = deployment.create_view("totals", &[1]);
+        deployment.retain_history(view, &[2], AS_OF);
+        let hosted = worker.host.create_partition(view, vec![0], 200);
+        rewrite_rows(&hosted, 200, 1);
+        rewrite_rows(&hosted, 210, 1);
+        hosted.finish_history_replay(replayed_since);
+        let client = HistoryClient::new(deployment.client_view.clone());
+        // The builds differ after 200, so the stream must leave the archive there.
+        let changes = vec![
+            build_batch(160, &[(0, 7, -1), (0, archived_value, 1)]),
+            build_batch(205, &[(0, archived_value, -1), (0, 9, 1)]),
+        ];
+        for (batches, extent) in [
+            (vec![build_batch(AS_OF, &[(0, 7, 1)])], Extent::new_snapshot(AS_OF)),
+            (changes, Extent::new_changes(AS_OF + 1..208)),
+        ] {
+            client.write_file(HistorySource::new(NodeId(2), view), None, batches, Some(extent)).await.unwrap();
+        }
+        let streams = StreamClient::new(deployment.client_view.clone());
+        let sources = vec![StreamSource { partition: view, mfp: None }];
+        let mut stream = streams.open(sources, StreamStart::Snapshot { as_of: 120 });
+        if !is_served {
+            let refusal = StreamError::Compacted { collection: view.collection, timestamp: 120, since: 200 };
+            assert_eq!(run_with_timeout(stream.recv()).await.err(), Some(refusal));
+            continue;
+        }
+        let (mut updates, mut upper) = (Vec::new(), 0);
+        while upper <= 210 {
+            let advance = run_with_timeout(stream.recv()).await.unwrap();
+            for update in advance.updates {
+                let rows = unpack_rows(&update.batch.rows).into_iter();
+                updates.extend(rows.map(|(row, diff)| (update.batch.timestamp, row[1], diff)));
+            }
+            upper = advance.upper;
+        }
+        updates.sort_unstable();
+        assert_eq!(updates, [(120, 7, 1), (160, 7, -1), (160, 200, 1), (210, 200, -1), (210, 210, 1)]);
+    }
+}
+
+#[tokio::test]
 async fn the_files_of_a_replica_prove_no_time_gone_while_another_replica_is_silent() {
     let deployment = Deployment::start().await;
     let (rebuilt, silent) = (deployment.start_worker(1).await, deployment.start_worker(2).await);
