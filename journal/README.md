@@ -545,6 +545,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [D1380: `dbt retry` drops retained history](bugs/D1380-dbt-retry-drops-history.md)
 - [D1381: without quoting, dbt drops the retained history below a seed with a capital letter](bugs/D1381-dbt-without-quoting-drops-history.md)
 - [D1382: a rebuild is taken for a first hydration, and its retained history is abandoned](bugs/D1382-rebuild-is-taken-for-a-first-hydration.md)
+- [D1403: An upgrade loses the retained history of a lagging dependent whose input cannot replay it](bugs/D1403-an-upgrade-loses-the-history-of-a-lagging-dependent.md)
 - [D1420: many replacements of a view discard retained history that is not archived yet](bugs/D1420-replacements-discard-unarchived-definitions.md)
 - [K1: coordinators on copies from the last second lose its cuts undetected](bugs/K1-coordinator-copies-after-power-loss.md)
 - [K2: damage to the last fsynced batch passes for a torn tail](bugs/K2-damaged-last-batch.md)
