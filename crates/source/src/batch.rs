@@ -25,7 +25,7 @@ pub struct Batch {
     pub retained_offset: Option<String>,
     /// The upstream's clock at `offset`, as the value of a `timestamptz`.
     pub upstream_time_us: i64,
-    /// Whether the upstream's log is known to continue after `offset`. If that has not advanced either, the source keeps its last error.
+    /// Whether a commit after `offset` may wait for this source as a standby. If that has not advanced either, the source keeps its last error.
     pub is_behind: bool,
     /// Identifies the last transaction before `offset`, if the connector knows it.
     pub last_transaction: Option<String>,

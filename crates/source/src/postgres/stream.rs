@@ -399,7 +399,8 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         let mut batch =
             Batch { changes, offset: position.to_string(), upstream_time_us, last_transaction, ..Batch::default() };
         batch.snapshots = self.snapshot_rows.take();
-        batch.is_behind = self.checked.as_ref().is_some_and(|checked| position < checked.position);
+        batch.is_behind =
+            self.checked.as_ref().is_some_and(|checked| checked.may_be_standby && position < checked.position);
         batch.retained_offset = self.tables.must_check_before_confirmation().then(|| self.checked_offset.to_string());
         self.tables.complete_batch(&mut batch);
         if batch.state.is_some() {
