@@ -454,6 +454,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1384: a replacement waits for the dead input of the former query](bugs/C1384-replacement-waits-for-a-dead-input.md)
 - [C1385: a worker that is killed right after the checkpoint for a dropped table keeps its segments](bugs/C1385-killed-worker-keeps-dropped-segments.md)
 - [C1386: a transaction whose DDL only the leader finds too large gives 57P03 after 30 s](bugs/C1386-refused-ddl-times-out.md)
+- [C1387: a source that has reconnected reports `stalled` for up to 13 s](bugs/C1387-reconnected-source-stays-stalled.md)
 - [C1402: The upgrade step for a replaced view's evicted times names the wrong role](bugs/C1402-upgrade-step-names-the-wrong-role.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
