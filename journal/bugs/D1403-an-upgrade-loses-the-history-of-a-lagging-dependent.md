@@ -17,3 +17,5 @@ Times that the replica has only skipped or compacted stay refused, so the race o
 for the interval, because no change leads from the archived rows to the replica's.
 
 **Test.** `a_stream_reads_times_that_the_replica_cannot_replay_from_an_archive_that_leads_to_its_rows` (dataplane, protocols).
+
+**What remains** is that cost, which the README lists. Step 3 of the upgrade avoids it. It has no expected failure, because it needs the binary of 86331099 and a dependent that lags at the upgrade.
