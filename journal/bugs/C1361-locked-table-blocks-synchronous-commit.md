@@ -11,7 +11,7 @@ or a first key, which the `Relation` messages show. A batch keeps the error if i
 
 **Rejected.** Comparing the `xmax` with the transaction, whose subtransactions have other identifiers. Keeping the error until the offset advances, which would leave an idle source `stalled`.
 
-**Cost.** Aborted DDL leaves an `xmax` too, so such a table still makes a commit with `LOCK TABLE` wait. The source then stays `stalled`, with the remedy.
+**Cost.** Aborted DDL leaves an `xmax` too, so such a table still made a commit with `LOCK TABLE` wait, until the fix of W1370.
 
 **Tests.** `the_only_synchronous_standby_confirms_a_commit_that_has_only_locked_its_table` and `the_only_synchronous_standby_stays_stalled_before_a_commit_with_ddl` in
 `crates/tidemark/tests/sources/reverted_changes.rs`. Both fail on 30b8a670.

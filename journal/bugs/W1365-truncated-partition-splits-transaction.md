@@ -14,7 +14,7 @@ That covers any DDL on its partitions, in an earlier transaction or in that one,
 the checks run back to back in one upstream session. With one published table, a debug build and a loaded machine, the median lag of 60 single inserts rose from 11 to 28 ms.
 The source caught up within 50 ms after 100,000 single-row transactions, as before.
 
-**Limit.** A write to an unpartitioned table causes a check only after DDL on that table, so neither DDL that follows it in its transaction nor DDL on a type or another table does. The periodic check notices those, as the guide says.
+**Limit.** A write to an unpartitioned table causes a check only after DDL on that table, so neither DDL that follows it in its transaction nor DDL on a type or another table does. That is W1370.
 
 **Tests.** `a_removed_partition_and_a_write_to_another_have_one_timestamp`, `a_write_and_a_later_attached_partition_have_one_timestamp` and `a_partitioned_table_advances_under_steady_writes` in `crates/tidemark/tests/sources/partial_transactions.rs`.
 The first two fail without the fix.

@@ -3,9 +3,8 @@
 //! The offset is the end of a commit record, or the position of a keepalive between transactions. The upstream sends exactly the
 //! transactions whose commit record starts at or after it.
 //!
-//! The upstream repeats the `Relation` message of a table after any DDL that concerns it. No later change is queued before a check of the
-//! catalog that has seen that transaction, and no definition from such a check is queued before the stream has passed the check.
-//! DDL on one partition causes no such message for another, so each change of a partitioned table needs that check.
+//! Any transaction can contain DDL that changes rows without a message. So no change is queued before a check of the catalog that has
+//! seen its transaction, and no definition from such a check is queued before the stream has passed the check.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -38,7 +37,7 @@ use crate::supervisor::read_clock_us;
 const FEEDBACK_INTERVAL: Duration = Duration::from_millis(250);
 /// While more input is waiting, transactions are collected up to this size.
 const MAX_COLLECTED_BYTES: usize = 128 << 10;
-/// The checks of the upstream's catalog take at most one part in this many of the time.
+/// The periodic checks of the upstream's catalog take at most one part in this many of the time.
 const SCHEMA_CHECK_PAUSE_FACTOR: u32 = 50;
 
 /// `Break` has the tables that need a snapshot before the stream can continue.
@@ -87,8 +86,6 @@ pub struct StreamReader<'a, 'b> {
     /// See [`PendingSnapshot::is_retry`].
     is_snapshot_retry: bool,
     relations: BTreeMap<u32, Relation>,
-    /// Those of `relations` that are partitioned tables of the source.
-    partitioned_oids: BTreeSet<u32>,
     /// `None` for a table whose changes are ignored.
     converters: BTreeMap<u32, Option<RowConverter>>,
     /// The table of the last `Relation` message, until the next change. The message of a partition follows that of its published root.
@@ -104,7 +101,7 @@ pub struct StreamReader<'a, 'b> {
     checked: Option<Visibility>,
     /// A position that the stream had reached before that check.
     checked_offset: Lsn,
-    /// The later transactions with a `Relation` message, or with a change of a partitioned table.
+    /// The later transactions with a `Relation` message, or with a change of a followed table.
     unchecked_ids: Vec<u32>,
     object_names: ObjectNames,
     /// The definitions in `tables` are known to hold only from here on, so nothing is queued earlier.
@@ -138,7 +135,6 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             snapshot,
             is_snapshot_retry,
             relations: BTreeMap::new(),
-            partitioned_oids: BTreeSet::new(),
             converters: BTreeMap::new(),
             described_oid: None,
             replay,
@@ -211,7 +207,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
                 {
                     return Ok(step);
                 }
-                if self.partitioned_oids.contains(&oid) && matches!(self.converters.get(&oid), Some(Some(_))) {
+                if matches!(self.converters.get(&oid), Some(Some(_))) {
                     self.require_schema_check();
                 }
                 if let Some(Some(converter)) = self.converters.get_mut(&oid)
@@ -227,9 +223,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
                     if let Some((item, _)) = self.tables.find_table(oid).filter(|_| self.is_followed(oid)) {
                         self.changes.clear_table(item)?;
                         self.tables.record_truncation(oid, self.transaction.unwrap_or_default().0.id);
-                        if self.partitioned_oids.contains(&oid) {
-                            self.require_schema_check();
-                        }
+                        self.require_schema_check();
                     }
                 }
             }
@@ -255,10 +249,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
     }
 
     fn record_relation(&mut self, relation: Relation) {
-        if let Some((_, description)) = self.tables.find_table(relation.oid) {
-            if description.is_partitioned {
-                self.partitioned_oids.insert(relation.oid);
-            }
+        if self.tables.find_table(relation.oid).is_some() {
             self.require_schema_check();
         }
         self.described_oid = Some(relation.oid);

@@ -87,6 +87,13 @@ impl Visibility {
     }
 }
 
+/// The SQL condition that a catalog row has the `xmax` of a transaction that has not aborted. `pg_xact_status` needs the epoch, which is
+/// that of the nearest 64-bit identifier to the snapshot's. It fails for an identifier in the future, and is null for a very old one.
+const HAS_LIVE_XMAX: &str = "CASE WHEN xmax = '0' THEN false WHEN age(xmax) <= 0 THEN true ELSE (
+    SELECT pg_xact_status((base + ((xmax::text::int8 - base) << 32 >> 32))::text::xid8) <> 'aborted'
+    FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS int8) AS base
+) END";
+
 /// Lists the transactions that may have invisible DDL on `publication` or on one of `table_oids`. A commit keeps its locks while it waits
 /// for a standby.
 ///
@@ -104,29 +111,29 @@ async fn list_altering_transactions(
     let (name, oids) = (escape_literal(publication), Vec::from_iter(table_oids.iter().map(u32::to_string)).join(","));
     let sql = format!(
         "WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted),
-             publication AS (SELECT oid, xmax FROM pg_publication WHERE pubname = {name})
+             altered_publication AS (SELECT xmax FROM pg_publication WHERE pubname = {name} AND {HAS_LIVE_XMAX})
          SELECT transactionid FROM locks WHERE locktype = 'transactionid' AND virtualtransaction IN (
              SELECT virtualtransaction FROM locks
              WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation' AND relation = ANY ('{{{oids}}}') AND EXISTS (
-                 SELECT FROM pg_class WHERE oid = relation AND xmax <> '0'
-                 UNION ALL SELECT FROM pg_attribute WHERE attrelid = relation AND xmax <> '0'
-                 UNION ALL SELECT FROM pg_index WHERE indrelid = relation AND xmax <> '0'
-                 UNION ALL SELECT FROM pg_inherits WHERE xmax <> '0'
+                 SELECT FROM pg_class WHERE oid = relation AND {HAS_LIVE_XMAX}
+                 UNION ALL SELECT FROM pg_attribute WHERE attrelid = relation AND {HAS_LIVE_XMAX}
+                 UNION ALL SELECT FROM pg_index WHERE indrelid = relation AND {HAS_LIVE_XMAX}
+                 UNION ALL SELECT FROM pg_inherits WHERE {HAS_LIVE_XMAX}
              )
              UNION ALL
-             SELECT virtualtransaction FROM locks LEFT JOIN pg_class ON oid = relation
+             SELECT virtualtransaction FROM locks LEFT JOIN (SELECT oid, relkind, xmax FROM pg_class) AS class ON oid = relation
              WHERE mode IN ('ShareUpdateExclusiveLock', 'AccessExclusiveLock') AND locktype = 'relation'
              GROUP BY virtualtransaction
              HAVING bool_or(mode = 'ShareUpdateExclusiveLock' AND coalesce(relkind, 'p') = 'p')
-                 AND bool_or(mode = 'AccessExclusiveLock' AND pg_class.xmax IS DISTINCT FROM '0')
+                 AND bool_or(mode = 'AccessExclusiveLock' AND (oid IS NULL OR {HAS_LIVE_XMAX}))
                  AND bool_or(relkind = 'p' AND ARRAY(SELECT relid::oid FROM pg_partition_ancestors(oid)) && '{{{oids}}}')
              UNION ALL
-             SELECT virtualtransaction FROM locks JOIN publication ON objid = oid
+             SELECT virtualtransaction FROM locks JOIN pg_publication ON objid = oid AND pubname = {name}
              WHERE mode = 'AccessExclusiveLock' AND classid = 'pg_publication'::regclass
              UNION ALL
-             SELECT virtualtransaction FROM locks, publication
+             SELECT virtualtransaction FROM locks, altered_publication
              WHERE transactionid = xmax OR (
-                 xmax <> '0' AND age(transactionid) > age(xmax) AND NOT EXISTS (SELECT FROM locks WHERE transactionid = xmax)
+                 age(transactionid) > age(xmax) AND NOT EXISTS (SELECT FROM locks WHERE transactionid = xmax)
              )
          )"
     );

@@ -151,6 +151,81 @@ async fn the_only_synchronous_standby_confirms_writes_to_partitions_beside_harml
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL"]
+async fn the_only_synchronous_standby_confirms_writes_after_maintenance_and_aborted_ddl() {
+    let fixture = Fixture::start(&[DOCKS, RATES, "ALTER PUBLICATION feed ADD TABLE docks"]).await;
+    let (upstream, owner) = (make_source_synchronous(&fixture).await, fixture.upstream.connect().await);
+    query_rows(&owner, "SET synchronous_commit = local").await;
+    for statement in [
+        "VACUUM docks",
+        "ANALYZE docks",
+        "BEGIN; ALTER TABLE docks ALTER load TYPE bigint; ROLLBACK",
+        "BEGIN; ALTER TABLE rates DETACH PARTITION rates_2; ROLLBACK",
+        "BEGIN; ALTER PUBLICATION feed SET (publish = 'insert'); ROLLBACK",
+    ] {
+        for lock in ["", "LOCK docks"] {
+            query_rows(&upstream, "BEGIN; SELECT pg_current_xact_id()").await;
+            query_rows(&owner, statement).await;
+            let sql = format!("{lock}; UPDATE docks SET load = load + 1; COMMIT");
+            let result = tokio::time::timeout(crate::common::TIMEOUT, query_rows(&upstream, &sql)).await;
+            result.unwrap_or_else(|_| panic!("the source has not confirmed {sql} after {statement}"));
+        }
+    }
+    fixture.check_change("", "TABLE docks").await;
+    assert_eq!(fixture.count_failures().await, 0.0);
+}
+
+/// Commits `ddl` after a write to the unpartitioned table `docks`, and checks that `query` has no row at any timestamp.
+async fn check_write_with_ddl(ddl: &str, query: &str) {
+    let tables =
+        "CREATE TYPE state AS ENUM ('open'); CREATE TABLE gates (state state); INSERT INTO gates VALUES ('open');
+        ALTER PUBLICATION feed ADD TABLE docks, gates";
+    let fixture = Fixture::start(&[DOCKS, RATES, tables]).await;
+    for table in ["docks", "gates", "rates"] {
+        query_rows(&fixture.client, &format!("ALTER TABLE {table} SET (RETAIN HISTORY FOR '1h')")).await;
+    }
+    // Only the first change has a `Relation` message.
+    fixture.check_change("UPDATE docks SET load = load", "TABLE docks").await;
+    let start = query_rows(&fixture.client, "SELECT mz_now() FROM docks LIMIT 1").await.remove(0);
+    fixture.upstream.query_rows(&format!("INSERT INTO docks VALUES (3, 30); {ddl}")).await;
+    // A read with `real_time_recency` would cause a check.
+    let reader = fixture.cluster.connect(0).await;
+    wait_until_rows(&reader, "SELECT id FROM docks WHERE id = 3", &["3"]).await;
+    let end = query_rows(&reader, "SELECT mz_now() FROM docks LIMIT 1").await[0].parse::<u64>().unwrap() + 1;
+    let rows = query_rows(&reader, &format!("SUBSCRIBE ({query}) AS OF {start} UP TO {end}")).await;
+    assert!(rows.is_empty(), "{query} has {rows:?} after {ddl}");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_write_and_later_ddl_on_its_table_have_one_timestamp() {
+    let query = "SELECT id FROM docks WHERE load = 30 AND EXISTS (SELECT FROM docks WHERE load = 10)";
+    check_write_with_ddl("ALTER TABLE docks ALTER load TYPE int USING load + 1", query).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_write_and_a_later_row_filter_have_one_timestamp() {
+    let query = "SELECT id FROM docks WHERE id = 3 AND EXISTS (SELECT FROM docks WHERE id = 1)";
+    check_write_with_ddl("ALTER PUBLICATION feed SET TABLE rates, gates, docks WHERE (id > 1)", query).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_write_and_a_renamed_enum_label_have_one_timestamp() {
+    let query = "SELECT id FROM docks, gates WHERE id = 3 AND state::text = 'open'";
+    check_write_with_ddl("ALTER TYPE state RENAME VALUE 'open' TO 'free'", query).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_write_and_a_removed_partition_of_another_table_have_one_timestamp() {
+    for ddl in ["TRUNCATE rates_1", "ALTER TABLE rates DETACH PARTITION rates_1"] {
+        check_write_with_ddl(ddl, "SELECT id FROM docks, rates WHERE id = 3").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
 async fn a_partitioned_table_advances_under_steady_writes() {
     let fixture = Fixture::start(&[RATES]).await;
     let (writer, reader) = (fixture.upstream.connect().await, fixture.cluster.connect(0).await);
