@@ -764,6 +764,8 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1328: two spellings of one subquery are two keys of grouping sets](bugs/W1328-respelled-subquery-key-is-null.md)
 - [W1364: a source that is the synchronous standby commits half of a transaction with `ATTACH PARTITION`](bugs/W1364-synchronous-standby-splits-attach.md)
 - [W1365: a source commits half of a transaction that truncates one partition and writes another](bugs/W1365-truncated-partition-splits-transaction.md)
+- [W1370: a source commits the writes of a transaction to an unpartitioned table without the effects of its DDL](bugs/W1370-ddl-beside-write-splits-transaction.md)
+- [W1371: a source that is the synchronous standby commits a write without the renamed enum label of its transaction](bugs/W1371-synchronous-standby-splits-enum-rename.md)
 - [W1400: After a quick upgrade, a dependent has a snapshot of the old build and the changes of the new one](bugs/W1400-dependent-mixes-two-builds.md)
 - [W1401: A subscription from before a view's `RETAIN HISTORY` crosses an upgrade](bugs/W1401-subscription-before-retention-crosses-upgrade.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
