@@ -8,4 +8,8 @@
 
 **Open.** Ignoring qualifiers would merge different keys, because a name in a subquery can belong to either query. A fix must compare bound subqueries up to the identifiers of their own columns.
 
+**PostgreSQL 15** takes copies as equal if they differ in column or schema qualifiers, parentheses, case, a redundant cast, an alias that repeats the default output name, or the way `ORDER BY` names an output. It distinguishes table aliases, other output names and the order of operands, so equal plans do not imply equal keys.
+
+**Tried.** Recording what each column reference resolves to while a key is bound, and comparing the syntax with those positions in place of the names. It covers only column qualifiers and default output names, and was not tested in time to be included. Comparing only the sequence of resolved columns is unsound, because an output name in `ORDER BY` adds nothing to it.
+
 **Test.** `tests/known_issues/respelled_subquery_key_is_null.py`, an expected failure.
