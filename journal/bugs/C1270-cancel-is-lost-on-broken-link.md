@@ -11,3 +11,6 @@
 **Cost and limits.** One idle connection in each direction between two frontends. A signal is still lost in the first seconds of a fault, until the tunnel is open.
 
 **Test.** `the_first_signal_passes_a_broken_link_between_frontends` (fencing).
+
+**Effect on a check.** The simulator no longer detected the planted bug `unconfirmed-termination`, because the termination now waits in the open connection of the paused frontend. That fault
+now closes those connections in three runs of four.

@@ -278,7 +278,12 @@ impl Injector<'_> {
             FaultKind::QuorumPartition => self.partition_coordinators().await,
             FaultKind::ScarceMemory => self.fill_memory().await?,
             FaultKind::InterruptedCursor => self.interrupt_cursor().await?,
-            FaultKind::PausedCommit => self.pause_before_commit().await?,
+            FaultKind::PausedCommit => {
+                // A termination that waits in an open connection usually reaches the resumed frontend before its commit.
+                let closes_connections = self.random.random_bool(0.75);
+                let links = list_links(node, self.topology.list_frontends().filter(|_| closes_connections)).concat();
+                self.pause_before_commit(&links).await?;
+            }
             FaultKind::StalledPublication => self.stall_publication().await,
             FaultKind::RestartWithoutPeer => self.restart_without_peer(false).await?,
             FaultKind::RollbackWithoutPeer => self.restart_without_peer(true).await?,

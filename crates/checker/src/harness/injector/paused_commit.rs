@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 use super::Injector;
+use crate::harness::network::Link;
 use crate::history::Promise;
 use crate::workload::RECOVERY_TIMEOUT;
 
@@ -13,8 +14,8 @@ const PAUSE_DURATION: Duration = Duration::from_secs(14);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl Injector<'_> {
-    /// Runs the check for a lost connection during the pause. Its result must be final.
-    pub(super) async fn pause_before_commit(&self) -> anyhow::Result<()> {
+    /// Runs the check for a lost connection during the pause. Its result must be final. `closed_links` lose their connections.
+    pub(super) async fn pause_before_commit(&self, closed_links: &[Link]) -> anyhow::Result<()> {
         let frontend_index = self.node - self.topology.list_frontends().start;
         let writer = self.workload.connect(frontend_index, RECOVERY_TIMEOUT).await?;
         let reader = self.workload.connect(frontend_index + 1, RECOVERY_TIMEOUT).await?;
@@ -25,6 +26,7 @@ impl Injector<'_> {
         writer.execute_sql(&format!("BEGIN; INSERT INTO {table} VALUES (1)")).await?;
 
         self.cluster.pause_node(self.node).await?;
+        self.reset_links(closed_links).await;
         let resume_frontend = async {
             sleep(PAUSE_DURATION).await;
             self.cluster.resume_node(self.node)
