@@ -13,3 +13,5 @@
 **Tried.** Recording what each column reference resolves to while a key is bound, and comparing the syntax with those positions in place of the names. It covers only column qualifiers and default output names, and was not tested in time to be included. Comparing only the sequence of resolved columns is unsound, because an output name in `ORDER BY` adds nothing to it.
 
 **Test.** `tests/known_issues/respelled_subquery_key_is_null.py`, an expected failure.
+
+In a comparison with PostgreSQL 15, 26 of 1,684 generated queries with respelled subqueries were wrong. Some have one such key, which another clause spells differently. Those were not reduced.

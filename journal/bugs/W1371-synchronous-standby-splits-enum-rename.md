@@ -7,5 +7,8 @@
 **Cause.** The transaction is invisible until the source confirms it. The check waits only for those that `list_altering_transactions` (source/src/postgres/visibility.rs) finds, and that reads no catalog of types.
 By reading, an altered composite type and a renamed object of a `regclass` value have the same gap.
 
-**Status.** Open, and no fix was tried. The query could also find a live `xmax` in `pg_enum`. It must count only the types that followed columns contain, because an only standby never releases a commit for which it waits.
-`tests/known_issues/synchronous_standby_splits_enum_rename.py` is the expected failure.
+**Fix, for types.** The query also finds the transactions that have altered an enum or a composite type, and follows `pg_depend` from it to the row types of the followed tables.
+`a_synchronous_standby_gives_an_altered_type_and_a_write_one_timestamp` fails without it. **Cost.** An only standby no longer releases such a commit if it also writes a followed table.
+
+**Open** for the objects of `regclass` and similar values. The source would have to wait for all DDL on any object of that kind, or know which ones its rows name. An only standby never releases a commit for which it waits,
+so the former would hang most migrations. `tests/known_issues/synchronous_standby_splits_object_rename.py` is the expected failure.

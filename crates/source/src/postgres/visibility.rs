@@ -101,6 +101,7 @@ const HAS_LIVE_XMAX: &str = "CASE WHEN xmax = '0' THEN false WHEN age(xmax) <= 0
 ///   row. `LOCK TABLE` sets none.
 /// - `ATTACH PARTITION` has `SHARE UPDATE EXCLUSIVE` on the parent, and an exclusive lock on a table whose row of `pg_class` is new or
 ///   replaced. If the parent is new too, its creation has locked a visible ancestor exclusively.
+/// - A change of an enum or a composite type locks it and sets an `xmax`. `pg_depend` leads from it to the row types that contain it.
 /// - A change of the members of a publication locks it exclusively.
 /// - A change of its options only sets its `xmax`. If that has no lock, it can be a released subtransaction of any older transaction.
 async fn list_altering_transactions(
@@ -110,8 +111,22 @@ async fn list_altering_transactions(
 ) -> SqlResult<Vec<String>> {
     let (name, oids) = (escape_literal(publication), Vec::from_iter(table_oids.iter().map(u32::to_string)).join(","));
     let sql = format!(
-        "WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted),
-             altered_publication AS (SELECT xmax FROM pg_publication WHERE pubname = {name} AND {HAS_LIVE_XMAX})
+        "WITH RECURSIVE locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted),
+             altered_publication AS (SELECT xmax FROM pg_publication WHERE pubname = {name} AND {HAS_LIVE_XMAX}),
+             altered_types (virtualtransaction, type_oid) AS (
+                 SELECT virtualtransaction, objid FROM locks
+                 WHERE mode = 'ExclusiveLock' AND classid = 'pg_type'::regclass
+                     AND EXISTS (SELECT FROM pg_enum WHERE enumtypid = objid AND {HAS_LIVE_XMAX})
+                 UNION
+                 SELECT virtualtransaction, reltype FROM locks JOIN (SELECT oid, reltype, xmax FROM pg_class) AS class ON oid = relation
+                 WHERE mode = 'AccessExclusiveLock' AND reltype <> 0
+                     AND ({HAS_LIVE_XMAX} OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND {HAS_LIVE_XMAX}))
+                 UNION
+                 SELECT virtualtransaction, coalesce(reltype, objid) FROM altered_types
+                 JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = type_oid
+                 LEFT JOIN pg_class ON classid = 'pg_class'::regclass AND oid = objid
+                 WHERE classid = 'pg_type'::regclass OR reltype <> 0
+             )
          SELECT transactionid FROM locks WHERE locktype = 'transactionid' AND virtualtransaction IN (
              SELECT virtualtransaction FROM locks
              WHERE mode = 'AccessExclusiveLock' AND locktype = 'relation' AND relation = ANY ('{{{oids}}}') AND EXISTS (
@@ -130,6 +145,8 @@ async fn list_altering_transactions(
              UNION ALL
              SELECT virtualtransaction FROM locks JOIN pg_publication ON objid = oid AND pubname = {name}
              WHERE mode = 'AccessExclusiveLock' AND classid = 'pg_publication'::regclass
+             UNION ALL
+             SELECT virtualtransaction FROM altered_types JOIN pg_class ON reltype = type_oid WHERE oid = ANY ('{{{oids}}}')
              UNION ALL
              SELECT virtualtransaction FROM locks, altered_publication
              WHERE transactionid = xmax OR (

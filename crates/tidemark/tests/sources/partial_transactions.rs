@@ -2,6 +2,7 @@
 
 use super::reverted_changes::make_source_synchronous;
 use super::*;
+use crate::common::query_integer;
 
 /// Each transaction of these tests leaves 10 published rows.
 const RATES: &str = "CREATE TABLE rates (version int, lane int, PRIMARY KEY (version, lane)) PARTITION BY LIST (version);
@@ -136,6 +137,8 @@ async fn the_only_synchronous_standby_confirms_writes_to_partitions_beside_harml
         "ANALYZE rates",
         "LOCK rates; CREATE TEMPORARY TABLE imports () ON COMMIT DROP",
         "ALTER PUBLICATION other SET (publish = 'insert')",
+        "CREATE TYPE unused AS ENUM ('open')",
+        "ALTER TYPE unused RENAME VALUE 'open' TO 'free'",
     ] {
         commit_write(statement).await;
     }
@@ -221,6 +224,31 @@ async fn a_write_and_a_renamed_enum_label_have_one_timestamp() {
 async fn a_write_and_a_removed_partition_of_another_table_have_one_timestamp() {
     for ddl in ["TRUNCATE rates_1", "ALTER TABLE rates DETACH PARTITION rates_1"] {
         check_write_with_ddl(ddl, "SELECT id FROM docks, rates WHERE id = 3").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_synchronous_standby_gives_an_altered_type_and_a_write_one_timestamp() {
+    let types = "CREATE TYPE state AS ENUM ('open'); CREATE TYPE gate AS (state state); CREATE TABLE gates (gate gate);
+        INSERT INTO gates VALUES ('(open)')";
+    let fixture = Fixture::start(&[DOCKS, types, PUBLISH_ALL]).await;
+    for table in ["docks", "gates"] {
+        query_rows(&fixture.client, &format!("ALTER TABLE {table} SET (RETAIN HISTORY FOR '1h')")).await;
+    }
+    let (_standby, reader) = (start_second_standby(&fixture).await, fixture.cluster.connect(0).await);
+    for (id, ddl, earlier_text) in [
+        (3, "ALTER TYPE state RENAME VALUE 'open' TO 'free'", "(open)"),
+        (4, "ALTER TYPE gate ADD ATTRIBUTE lane int", "(free)"),
+    ] {
+        wait_until_source_is_synchronous(&fixture).await;
+        let start = query_integer(&reader, "SELECT mz_now() FROM docks LIMIT 1").await;
+        fixture.upstream.query_rows(&format!("INSERT INTO docks VALUES ({id}, 30); {ddl}")).await;
+        wait_until_rows(&reader, &format!("SELECT count(*) FROM docks WHERE id = {id}"), &["1"]).await;
+        let end = query_integer(&reader, "SELECT mz_now() FROM docks LIMIT 1").await + 1;
+        let query = format!("SELECT id FROM docks, gates WHERE id = {id} AND gate::text = '{earlier_text}'");
+        let rows = query_rows(&reader, &format!("SUBSCRIBE ({query}) AS OF {start} UP TO {end}")).await;
+        assert!(rows.is_empty(), "{rows:?} after {ddl}");
     }
 }
 
