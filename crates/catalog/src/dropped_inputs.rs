@@ -28,6 +28,12 @@ impl Catalog {
         self.replacements.dropped_inputs.values()
     }
 
+    /// Returns whether the definition `view` reads a collection that is not stored. That holds only for a former definition
+    /// whose input was dropped under disk format 3, which kept no dropped inputs.
+    pub fn has_missing_input(&self, view: &Item) -> bool {
+        view.list_plan_inputs().into_iter().any(|id| self.get_stored_item(id).is_none())
+    }
+
     /// Returns the catalog in which a dataflow for the definition `view` is planned. It has only the stored inputs.
     pub fn extract_inputs(&self, view: &Item) -> Self {
         let items = view.list_plan_inputs().into_iter().filter_map(|id| Some((id, self.get_stored_item(id)?.clone())));

@@ -263,6 +263,16 @@ impl<'a> Restoration<'a> {
                 self.retries.compacted_count += 1;
                 tokio::time::sleep(COMPACTED_RETRY_DELAY).await;
             }
+            // The attempt has computed its definition and stored the snapshot. Only the switch to the next one is lost.
+            Interruption::Input(StreamError::Compacted { timestamp, .. })
+                if timestamp == attempt.last
+                    && timestamp == cursor + 1
+                    && attempt.needs_snapshot
+                    && self.is_switch_to_missing_input(timestamp) =>
+            {
+                tracing::warn!(view = %self.view.item.name, timestamp, "cannot replay the switch to a definition whose input is dropped");
+                self.plan.record_loss(cursor, timestamp);
+            }
             Interruption::Input(error) => return Err(error.into()),
             Interruption::WriteFailed(error) => return Err(error.into()),
             // A shortage of the whole worker says nothing about the view at these times.
@@ -293,6 +303,13 @@ impl<'a> Restoration<'a> {
         let metadata = self.view.worker.control.get_metadata();
         let definition = metadata.catalog.find_definition_at(self.view.item.id, timestamp);
         definition.is_some_and(|(_, item)| timestamp < item.revision.defined_at)
+    }
+
+    /// Returns whether a former definition starts at `timestamp` and reads a collection that is not stored.
+    fn is_switch_to_missing_input(&self, timestamp: Timestamp) -> bool {
+        let catalog = &self.view.worker.control.get_metadata().catalog;
+        let Some((Some(_), item)) = catalog.find_definition_at(self.view.item.id, timestamp) else { return false };
+        item.revision.defined_at == timestamp && catalog.has_missing_input(item)
     }
 
     /// Records that the view fails with `cause` at `times`.

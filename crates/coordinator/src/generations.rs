@@ -398,6 +398,13 @@ impl<Health: WorkerHealth> Review<'_, Health> {
         self.find_retirement(view, layout)
     }
 
+    /// Returns whether `generation` has a former definition that reads a collection that is not stored.
+    fn has_missing_input(&self, view: CollectionId, generation: &Generation) -> bool {
+        let catalog = &self.metadata.catalog;
+        let definition = catalog.find_generation_definition(view, generation);
+        definition.is_some_and(|(end, item)| end.is_some() && catalog.has_missing_input(item))
+    }
+
     fn find_retirement(&self, view: CollectionId, layout: &Layout) -> Option<LayoutChange> {
         let [oldest, successor, ..] = layout.list_generations() else { return None };
         // The partitions of a generation start at any time up to the switch.
@@ -405,6 +412,14 @@ impl<Health: WorkerHealth> Review<'_, Health> {
         // A former definition need never reach the switch.
         let end = self.metadata.catalog.find_generation_definition(view, oldest).and_then(|(end, _)| end);
         let is_replaced = end.is_some();
+        // A generation without its input never hydrates, and blocks its readers. Only the oldest one can be removed.
+        let has_missing_input = |generation| self.has_missing_input(view, generation);
+        if successor.valid_from.is_some_and(|switch_time| switch_time < self.published)
+            && (has_missing_input(oldest)
+                || self.may_leave_replay(view, oldest) && layout.list_generations().iter().any(has_missing_input))
+        {
+            return Some(LayoutChange::Retire);
+        }
         let is_overloaded = self.is_behind(view, oldest) || is_replaced && self.has_stopped(view, oldest);
         // Only this generation can show that its definition is to be abandoned.
         if is_replaced && self.is_in_first_hydration(view, oldest) && !self.is_stalled(view, oldest)

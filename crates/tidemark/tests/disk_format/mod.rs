@@ -1,6 +1,7 @@
 //! Tests of the files on disk: earlier formats, damaged files, and backups.
 
 mod definitions;
+mod dropped_inputs;
 #[cfg(target_os = "linux")]
 mod durability;
 mod format_1;
