@@ -456,6 +456,9 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1386: a transaction whose DDL only the leader finds too large gives 57P03 after 30 s](bugs/C1386-refused-ddl-times-out.md)
 - [C1387: a source that has reconnected reports `stalled` for up to 13 s](bugs/C1387-reconnected-source-stays-stalled.md)
 - [C1402: The upgrade step for a replaced view's evicted times names the wrong role](bugs/C1402-upgrade-step-names-the-wrong-role.md)
+- [C1404: After an upgrade, a replay retries the switch to a definition without its input forever](bugs/C1404-a-replay-retries-the-switch-to-a-dropped-input.md)
+- [C1405: After an upgrade, a generation without its input is never removed](bugs/C1405-a-generation-without-its-input-is-never-removed.md)
+- [C1406: After an upgrade, a split generation keeps a later one that has no input](bugs/C1406-a-split-generation-keeps-one-without-its-input.md)
 - [D1: one view overflows the stack of all coordinators, again at every restart](bugs/D1-deep-stage-plan.md)
 - [D2: above 128 MiB of metadata, no node registers after a restart](bugs/D2-large-catalog-blocks-restart.md)
 - [D3: a restart of an ingest worker needs several times the memory in which it ran](bugs/D3-replay-keeps-all-history.md)
