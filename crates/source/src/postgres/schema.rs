@@ -63,7 +63,7 @@ pub struct TableDescription {
     /// The `relfilenode` of the table, or of each of its partitions.
     pub files: BTreeMap<u32, u32>,
     /// The transaction that last changed the table's row of `pg_class`, unless it may have rewritten rows.
-    last_transaction_id: Option<u32>,
+    pub last_transaction_id: Option<u32>,
     has_mixed_identities: bool,
     /// The index of the replica identity, or else the primary key unless that is deferrable.
     key_index: Option<u32>,

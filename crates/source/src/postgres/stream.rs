@@ -39,6 +39,8 @@ const FEEDBACK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_COLLECTED_BYTES: usize = 128 << 10;
 /// The periodic checks of the upstream's catalog take at most one part in this many of the time.
 const SCHEMA_CHECK_PAUSE_FACTOR: u32 = 50;
+/// The most of the upstream's log that is read, and committed at one timestamp, to find the `TRUNCATE` behind a new file.
+const MAX_TRUNCATION_DISTANCE_BYTES: u64 = 16 << 20;
 
 /// `Break` has the tables that need a snapshot before the stream can continue.
 type Step = ControlFlow<BTreeSet<CollectionId>>;
@@ -106,6 +108,8 @@ pub struct StreamReader<'a, 'b> {
     object_names: ObjectNames,
     /// The definitions in `tables` are known to hold only from here on, so nothing is queued earlier.
     adopted_position: Lsn,
+    /// Whether the last check has seen a new file, and is repeated at `adopted_position`.
+    is_awaiting_truncation: bool,
 }
 
 impl<'a, 'b> StreamReader<'a, 'b> {
@@ -147,6 +151,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             unchecked_ids: Vec::new(),
             object_names: ObjectNames::default(),
             adopted_position: Lsn::default(),
+            is_awaiting_truncation: false,
         }
     }
 
@@ -304,7 +309,7 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             return Ok(ControlFlow::Continue(()));
         }
         if build_converter(self).is_none()
-            && let step @ ControlFlow::Break(_) = self.check_schema(self.snapshot.is_some()).await?
+            && let step @ ControlFlow::Break(_) = self.check_schema(self.snapshot.is_some(), None).await?
         {
             return Ok(step);
         }
@@ -313,8 +318,9 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// `is_within_snapshot` means that the stream has not passed the position of the pending snapshot.
-    async fn check_schema(&mut self, is_within_snapshot: bool) -> SourceResult<Step> {
+    /// `is_within_snapshot` means that the stream has not passed the position of the pending snapshot. `batch_position` is the end of the
+    /// batch that waits for the check, if it is between two transactions.
+    async fn check_schema(&mut self, is_within_snapshot: bool, batch_position: Option<Lsn>) -> SourceResult<Step> {
         let started_at = Instant::now();
         let (ids, table_oids) = (std::mem::take(&mut self.unchecked_ids), self.tables.list_upstream_oids());
         let visibility = Visibility::wait_for_transactions(
@@ -336,8 +342,21 @@ impl<'a, 'b> StreamReader<'a, 'b> {
         };
         let (deferred_tables, stale_tables): (BTreeSet<_>, BTreeSet<_>) =
             self.tables.list_stale_tables(&publication)?.into_iter().partition(is_deferred);
+        let was_awaiting_truncation = std::mem::take(&mut self.is_awaiting_truncation);
         if !stale_tables.is_empty() {
-            return Ok(ControlFlow::Break(stale_tables));
+            // The catalog can show a `TRUNCATE` before the stream does. Any other rewrite is still stale at the next check.
+            self.is_awaiting_truncation = !was_awaiting_truncation
+                && self.snapshot_rows.is_none()
+                && batch_position.is_some_and(|position| {
+                    visibility.position.0.saturating_sub(position.0) <= MAX_TRUNCATION_DISTANCE_BYTES
+                })
+                && stale_tables.iter().all(|id| self.tables.may_await_truncation(*id, &publication));
+            if !self.is_awaiting_truncation {
+                return Ok(ControlFlow::Break(stale_tables));
+            }
+            (self.unchecked_ids, self.next_schema_check_at) = (ids, started_at);
+            self.adopted_position = fetch_later_position(self.client).await?;
+            return Ok(ControlFlow::Continue(()));
         }
         if let Some(table) = self.object_names.find_stale_table(self.client).await? {
             return Ok(ControlFlow::Break([table].into()));
@@ -377,7 +396,9 @@ impl<'a, 'b> StreamReader<'a, 'b> {
             || !self.unchecked_ids.is_empty()
             || self.object_names.has_unchecked_values()
         {
-            if let step @ ControlFlow::Break(_) = Box::pin(self.check_schema(has_reached_snapshot)).await? {
+            if let step @ ControlFlow::Break(_) =
+                Box::pin(self.check_schema(has_reached_snapshot, Some(position))).await?
+            {
                 return Ok(step);
             }
             self.checked_offset = position;

@@ -98,6 +98,16 @@ impl<'a> Tables<'a> {
         Ok(stale_tables)
     }
 
+    /// Returns whether the table `id` would not be stale if the stream had a `TRUNCATE` by the last transaction that has changed its file.
+    pub fn may_await_truncation(&self, id: CollectionId, publication: &Publication) -> bool {
+        self.catalog.get_item(id).is_some_and(|item| {
+            self.state.tables.get(&item.get_ordinal()).is_some_and(|stored| {
+                let current = publication.require_table(&stored.name);
+                current.is_ok_and(|current| stored.is_continued_by(current, item, current.last_transaction_id))
+            })
+        })
+    }
+
     /// Returns whether the snapshot of the table `id` has one text for each value, although `publication` has changed since.
     pub fn has_type_versions_of(&self, id: CollectionId, publication: &Publication) -> bool {
         let stored = self.catalog.get_item(id).and_then(|item| self.state.tables.get(&item.get_ordinal()));

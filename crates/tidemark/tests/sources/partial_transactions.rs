@@ -274,3 +274,25 @@ async fn a_partitioned_table_advances_under_steady_writes() {
     }
     assert_eq!(fixture.count_table_snapshots().await, 1.0);
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn a_truncation_beside_steady_writes_needs_no_snapshot() {
+    let tables = "CREATE TABLE scans (id int PRIMARY KEY); CREATE PUBLICATION feed FOR TABLE docks, scans";
+    let fixture = Fixture::start(&[DOCKS, tables]).await;
+    let (writer, reader) = (fixture.upstream.connect().await, fixture.cluster.connect(0).await);
+    let write_forever = writer.simple_query(
+        "DO 'BEGIN FOR id IN 1..2000000000 LOOP INSERT INTO scans VALUES (id); COMMIT; PERFORM pg_sleep(0.005); END LOOP; END'",
+    );
+    let truncate_repeatedly = async {
+        for id in 3..13 {
+            fixture.upstream.query_rows(&format!("TRUNCATE docks; INSERT INTO docks VALUES ({id}, 0)")).await;
+            wait_until_rows(&reader, "SELECT id FROM docks", &[&id.to_string()]).await;
+        }
+    };
+    tokio::select! {
+        result = write_forever => panic!("{result:?}"),
+        () = truncate_repeatedly => {}
+    }
+    assert_eq!(fixture.count_table_snapshots().await, 2.0);
+}
