@@ -17,3 +17,5 @@ A series of unstaged replacements, at 3 to 20 per second, also reaches the limit
 before and after this fix. Without the fix, 300 of them succeeded and the sampled times stayed readable, but a restart of the worker in that interval would have needed the discarded definitions.
 
 **Test.** `a_replacement_is_refused_before_it_discards_a_definition_that_an_archive_needs` (`crates/coordinator/src/tests/replacements.rs`).
+
+A later test at a load average of 180 still got 54000 215 s after a burst of 250, and reached the limit at 2 per second. 430 replacements at 1.5 per second, and 282 staged ones, were not refused.

@@ -15,3 +15,4 @@
 **Test.** `tests/known_issues/respelled_subquery_key_is_null.py`, an expected failure.
 
 In a comparison with PostgreSQL 15, 26 of 1,684 generated queries with respelled subqueries were wrong. Some have one such key, which another clause spells differently. Those were not reduced.
+Another comparison found differences for a window that is partitioned by an uncorrelated subquery key, which were not reduced either.

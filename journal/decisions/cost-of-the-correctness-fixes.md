@@ -49,8 +49,16 @@ The same comparison with `dede6509` had equal throughput and no wrong answer too
 | Write to acknowledgment, p99 | 98, 76, 81 | 79, 70, 78 |
 | Server cores | 20.4, 19.1, 19.8 | 19.8, 19.8, 19.4 |
 
+With `38910915`, throughput was equal and no answer was wrong either.
+
+| Measure | `86331099` | `38910915` |
+|---|---|---|
+| Dashboard, p99 | 9.5, 8.6, 9.2 | 8.0, 9.5, 8.2 |
+| Write to acknowledgment, p99 | 125, 75, 78 | 82, 74, 81 |
+| Server cores | 20.6, 19.9, 19.4 | 20.0, 20.1, 19.7 |
+
 ## Conclusions
 
 - **Throughput and memory show no cost.** Neither does CPU time in the earlier comparison or the first pair. The second pair differs by 1.4 cores, under unequal contention.
 - **Latency is inconclusive.** It follows the host's contention more than the build. Only the first pair had a quiet host for both builds, and it shows no cost.
-- **Sources and large transactions were not measured**, nor was any commit after `dede6509`.
+- **Sources and large transactions were not measured here**, nor was any commit after `38910915`. The entry of W1370 has the cost of a source's checks.
