@@ -455,6 +455,9 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1385: a worker that is killed right after the checkpoint for a dropped table keeps its segments](bugs/C1385-killed-worker-keeps-dropped-segments.md)
 - [C1386: a transaction whose DDL only the leader finds too large gives 57P03 after 30 s](bugs/C1386-refused-ddl-times-out.md)
 - [C1387: a source that has reconnected reports `stalled` for up to 13 s](bugs/C1387-reconnected-source-stays-stalled.md)
+- [C1388: a `TRUNCATE` beside steady writes takes a snapshot](bugs/C1388-truncation-beside-writes-takes-a-snapshot.md)
+- [C1389: a source that is the only synchronous standby blocks some harmless commits](bugs/C1389-only-standby-blocks-harmless-commits.md)
+- [C1390: a view that gets `RETAIN HISTORY` after a hundred replacements does not start its archive](bugs/C1390-archive-does-not-start-after-many-replacements.md)
 - [C1402: The upgrade step for a replaced view's evicted times names the wrong role](bugs/C1402-upgrade-step-names-the-wrong-role.md)
 - [C1404: After an upgrade, a replay retries the switch to a definition without its input forever](bugs/C1404-a-replay-retries-the-switch-to-a-dropped-input.md)
 - [C1405: After an upgrade, a generation without its input is never removed](bugs/C1405-a-generation-without-its-input-is-never-removed.md)
