@@ -136,7 +136,8 @@ fn expand_temporal_views(mut plan: RelationExpr, catalog: &Catalog) -> RelationE
         let id = LocalId(u32::MAX - view.0);
         plan.visit_mut(&mut |operator| match *operator {
             RelationExpr::Get { collection, arity, .. } if collection == view => {
-                *operator = RelationExpr::LocalGet { id, arity }
+                // A stored plan does not have the columns that its input has gained since.
+                *operator = RelationExpr::LocalGet { id, arity: definition.get_arity() }.project((0..arity).collect())
             }
             _ => {}
         });

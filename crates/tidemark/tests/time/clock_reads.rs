@@ -172,3 +172,27 @@ async fn an_order_by_the_clock_is_refused_and_a_guarded_bound_raises_no_error() 
         query_rows(&client, "ROLLBACK").await;
     }
 }
+
+#[tokio::test]
+async fn a_commit_validates_a_view_whose_temporal_input_has_gained_a_column() {
+    let (cluster, client) = start_cluster().await;
+    let define_leases = |columns: &str| {
+        format!(
+            "CREATE OR REPLACE MATERIALIZED VIEW live_leases AS SELECT {columns} FROM leases WHERE mz_now() < ends_at"
+        )
+    };
+    let tables = "CREATE TABLE leases (id int, ends_at bigint); INSERT INTO leases VALUES (1, 9e15), (2, 9e15)";
+    let dependents = "CREATE MATERIALIZED VIEW leased_auctions AS
+            SELECT a.id FROM live_leases l JOIN auctions a ON l.id = a.id WHERE mz_now() < a.closes_at;
+        CREATE MATERIALIZED VIEW all_ids AS SELECT id FROM live_leases UNION ALL SELECT id FROM open_auctions";
+    for sql in [tables, &define_leases("id"), dependents, &define_leases("id, ends_at")] {
+        query_rows(&client, sql).await;
+    }
+    let bidders = begin_before_closing(&cluster, &client, 4).await;
+    for (view, bidders) in ["leased_auctions", "all_ids"].iter().zip(bidders.chunks(2)) {
+        let format_sql = |id| format!("SELECT * FROM {view} WHERE id = {id}; INSERT INTO notes VALUES (0); COMMIT");
+        let (state, message) = query_error(&bidders[0], &format_sql(1)).await;
+        assert!(state == "40001" && message.contains("mz_now()"), "{view}: {state} {message}");
+        query_rows(&bidders[1], &format_sql(2)).await;
+    }
+}
