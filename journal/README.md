@@ -457,7 +457,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [C1387: a source that has reconnected reports `stalled` for up to 13 s](bugs/C1387-reconnected-source-stays-stalled.md)
 - [C1388: a `TRUNCATE` beside steady writes takes a snapshot](bugs/C1388-truncation-beside-writes-takes-a-snapshot.md)
 - [C1389: a source that is the only synchronous standby blocks some harmless commits](bugs/C1389-only-standby-blocks-harmless-commits.md)
-- [C1390: a view that gets `RETAIN HISTORY` after a hundred replacements does not start its archive](bugs/C1390-archive-does-not-start-after-many-replacements.md)
+- [C1390: a view that gets `RETAIN HISTORY` between replacements does not start its archive](bugs/C1390-archive-does-not-start-after-many-replacements.md)
 - [C1402: The upgrade step for a replaced view's evicted times names the wrong role](bugs/C1402-upgrade-step-names-the-wrong-role.md)
 - [C1404: After an upgrade, a replay retries the switch to a definition without its input forever](bugs/C1404-a-replay-retries-the-switch-to-a-dropped-input.md)
 - [C1405: After an upgrade, a generation without its input is never removed](bugs/C1405-a-generation-without-its-input-is-never-removed.md)
@@ -772,6 +772,7 @@ and what failed. A [bug](#bugs) has the symptom, the cause and the fix. An entry
 - [W1365: a source commits half of a transaction that truncates one partition and writes another](bugs/W1365-truncated-partition-splits-transaction.md)
 - [W1370: a source commits the writes of a transaction to an unpartitioned table without the effects of its DDL](bugs/W1370-ddl-beside-write-splits-transaction.md)
 - [W1371: a source that is the synchronous standby commits a write without the renamed enum label of its transaction](bugs/W1371-synchronous-standby-splits-enum-rename.md)
+- [W1391: a writer commits on an expired row after a temporal input has gained a column](bugs/W1391-clock-check-of-a-widened-input.md)
 - [W1400: After a quick upgrade, a dependent has a snapshot of the old build and the changes of the new one](bugs/W1400-dependent-mixes-two-builds.md)
 - [W1401: A subscription from before a view's `RETAIN HISTORY` crosses an upgrade](bugs/W1401-subscription-before-retention-crosses-upgrade.md)
 - [X1: a role reads the rows that a barrier view hides](bugs/X1-barrier-bypass.md)
