@@ -99,8 +99,8 @@ def check_retry_without_quoting(directory, connection):
 
 def check_retry_of_model(directory, connection):
     """A retry does not drop the retained history below a stock materialized view."""
-    write_model(directory, "stock", "'materialized_view'", "select id from docks")
-    run_dbt(directory, "run", "--full-refresh", "-s", "stock", expected_error="docks")
+    write_model(directory, "stock", "'materialized_view'", "select id from missing_input")
+    run_dbt(directory, "run", "--full-refresh", "-s", "stock", expected_error="missing_input")
     write_model(directory, "stock", "'materialized_view'", "select 2 as id")
     connection.execute("CREATE MATERIALIZED VIEW stock WITH (RETAIN HISTORY FOR '1h') AS SELECT 1 AS id")
     run_dbt(directory, "retry", expected_error="retained history of analytics.stock")
